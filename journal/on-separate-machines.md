@@ -229,9 +229,34 @@ They ran side by side, and took 626 core-hours.
 Short trials had a read p99 of about 50 ms at 30,000 reads a second, 80 at 160,000, 125 at 240,000 and 660 at 340,000. Of 450,000, about 377,000 were answered.
 We chose 240,000 for the events, and that was a mistake. The backfill left no slack, and took 745 s with a read p99 of 4 s. After the worker's loss the queue stood at 10 s, 34 million requests failed, and the cold view never opened.
 Half of the workers passed `--memory`, and one died at about 19 GB; we did not find what grew. None of 129 million answers was wrong or stale.
-[The second run](../docs/scale.md#the-full-run), at 120,000, went through all events. Some minutes after it, the shards of one more worker were copied, and we did not see why.
+[The second run](#the-figures-of-release-02), at 120,000, went through all events. Some minutes after it, the shards of one more worker were copied, and we did not see why.
 
 ### Run 8: 200 workers of one thread
 
 The backfills ran at 10M rows a second until each worker had seen about 500M rows, and then at under 1M, with each row scanned for every worker. Waiting for workers that are down changed nothing.
 That point is about where each source goes on to its second shard, so we now suspect how a convoy forms there. With 1M accounts the same cluster had its views in 35 s.
+
+## The figures of release 0.2
+
+40 workers of 5 cores and `--memory 11GiB`, three voters of 2 cores, and six machines of 8 cores for the load. They were virtual machines whose traffic passes through a tunnel that uses their own cores, and whose processors differ by up to a factor of two.
+9,600 connections carried reads, at most four deep. This is one run of 600 s, of `5ffc0ef2`. Only 38 workers were left for it, after a run at twice the rate that **failed.**
+
+| | Goal | Measured |
+|---|---|---|
+| Loading the rows, and creating the views | 30 minutes | 290 s and 612 s |
+| Reads and writes a second | 2,000,000 and 50,000 | **120,000 and 3,000.** With no events, 240,000 had a p99 of about 125 ms for 25 s, and 340,000 one of 660 |
+| Read p99 | 46 ms: twice the bare round trip's 18, plus 10 | **125 ms.** The median was 14 ms, and write p99 229 ms |
+| Requests with no answer in 10 s | none | **7,787 of 77 million** |
+| Wrong or stale answers | none | none |
+| A backfill of the 500M votes | write p99 at most doubles | 156 s. Write p99 rose 1.1 times |
+| A cold view gets 100,000 reads a second, for 30 s | others' p99 at most doubles | It rose **2.5 times** |
+| A worker is destroyed, with its folder | rebuilt in 300 s | 172 s. Read p99 doubled for 10 s |
+| Then the leader is killed | | Write p99 was 762 ms in the next 10 s |
+| The final comparison, made only after the failed run | all equal | 295 answers were. At 68 others, the read or its query was too slow |
+
+![Rates and latencies through the run](run-of-0.2.svg)
+
+| Mean, and most | The process's cores | The machine's | Resident, GB | Packets a second, in |
+|---|--:|--:|--:|--:|
+| A worker | 2.1; 3.4 | 3.0; 4.3 | 11.0; **13.0** | 19,600; 24,600 |
+| A voter | 0.09; 0.17 | 0.3; 0.5 | 0.3; 0.5 | 900; 2,200 |
