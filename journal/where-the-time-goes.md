@@ -85,9 +85,9 @@ But 73% of reads were still forwarded, 56% missed, and each computed 0.36 keys o
 
 ## On one machine, with 16 workers
 
-The [alternating runs](../docs/performance.md#at-500000-accounts) agree with the cluster: four workers doubled their peak, and sixteen lost a sixth. Misses rose there from 47% to 58%.
+Three runs of `eb437466` at 500,000 accounts, in turn with 0.3, agree with the cluster. Four workers doubled their peak, with 119,000 to 132,000 reads a second against 48,000 to 62,000. Sixteen lost a sixth, with 67,000 to 76,000 against 74,000 to 88,000. Misses rose there from 47% to 58%.
 Single runs on a busy machine had hinted at it. With 16 workers, reading in place was no faster than segments alone, and segments were still being loaded after a minute.
-Three guesses are untested: that segments take room from answers, that a read which is not forwarded is cached by many workers, and that scans for groups hold up the loading.
+Three guesses were untested: that segments take room from answers, that a read which is not forwarded is cached by many workers, and that scans for groups hold up the loading. [Slow loading](warming-segments.md) turned out to be most of it.
 
 ## Twelve workers, each with its share of the data
 
