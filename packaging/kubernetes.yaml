@@ -3,7 +3,7 @@
 # A pod learns its zone from a label that Kubernetes 1.35 copies from its node. Before that version the label is empty, and all
 # workers count as one zone: make a StatefulSet for each zone instead, with a nodeSelector and its own --zone.
 #
-#     docker build -t weir:0.2.0 .          # and put it where your cluster finds images
+#     docker build -t weir:0.4.0 .          # and put it where your cluster finds images
 #     weir certs --dir certs weir,localhost,$(echo log-{0..4}.weir-nodes worker-{0..31}.weir-nodes | tr ' ' ,)
 #     kubectl create secret generic weir-certs --from-file certs/weir
 #     kubectl apply -f packaging/kubernetes.yaml
@@ -66,7 +66,7 @@ spec:
             matchLabels: {app: weir, role: log}
       containers:
         - name: weir
-          image: weir:0.2.0
+          image: weir:0.4.0
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
@@ -132,7 +132,7 @@ spec:
             matchLabels: {app: weir, role: worker}
       containers:
         - name: weir
-          image: weir:0.2.0
+          image: weir:0.4.0
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
