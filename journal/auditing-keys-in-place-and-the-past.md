@@ -1,6 +1,6 @@
 # Auditing keys in place, sparse indexes and the past
 
-An independent audit of the work after `604fc398`. [The manual](../docs/promises.md#the-latest-audit) has its recorded runs. All figures are single runs on a machine with a load of 100 to 200.
+An independent audit of the work after `604fc398`. [The log of audits](past-audits.md#after-keys-in-place-and-reads-of-the-past) has its recorded runs. All figures are single runs on a machine with a load of 100 to 200.
 
 ## What it found
 

@@ -1,7 +1,7 @@
 # Past audits and fault runs
 
-What was run, and what it found, up to release 0.1 (`b762a0f`), when views still had stored tables and transactions took no locks, and [twice since](#after-views-were-rebuilt). The numbers are those of
-[the list of promises](../tools/audit/promises.md), which has the latest runs. The text is as it was then, so "latest" and "open" mean at that time.
+What was run, and what it found, up to release 0.1 (`b762a0f`), when views still had stored tables and transactions took no locks, and [each audit since](#after-views-were-rebuilt), with the latest at the end. The numbers are those of
+[the list of promises](../tools/audit/promises.md). The text is as it was then, so "latest" and "open" mean at that time.
 
 ## Each promise
 
@@ -495,7 +495,7 @@ An independent audit ran these on release builds, with nodes of 512 MiB and up t
 
 ## After workers got ids and copies of the log
 
-These had the flags of [the runs in the manual](../docs/promises.md#the-latest-audit). None lost a write or gave a wrong answer.
+These had the flags of [the later runs](#after-keys-in-place-and-reads-of-the-past). None lost a write or gave a wrong answer.
 
 | Commit | Seed | Workers; voters | Faults | Promises broken |
 |---|---|--:|--:|---|
@@ -514,12 +514,10 @@ Where every node had crashed and most voters' folders were gone or old, at most 
 
 ## After segments, far keys and receipts
 
-Besides the runs in the manual, seed 3103 upgraded 0.3 to `e885b022`. It broke 67 at a worker that ran 0.3, and 21 by the audit's own mistake: its client took backups with 0.3's command after the raise.
+Besides the runs below, seed 3103 upgraded 0.3 to `e885b022`. It broke 67 at a worker that ran 0.3, and 21 by the audit's own mistake: its client took backups with 0.3's command after the raise.
 
 A random test of partitions under a raised bound found one fault. A `CREATE OR REPLACE VIEW` that had got `40003` stayed pending while most workers were away, and was published over a later one that had completed.
 That happened in 3 of about 20 heals at `e885b022`, and in none of 21 after `25a1b05e`.
-
-## After segments, far keys and receipts
 
 By `make audit ARGS="--rows 4000 --readers 3 --pause 0.03"`, on a busy machine. Only seed 3102 had the scenes, and 3105 had no subscription. [An earlier audit](auditing-homes-and-direct-reads.md) has the trials before these.
 
@@ -529,3 +527,22 @@ By `make audit ARGS="--rows 4000 --readers 3 --pause 0.03"`, on a busy machine. 
 | `e885b022`, `--keeping churned` | 3102 | 6; 3 | 47 | 7,187 | 5,698 | none |
 | `eb437466`, `--keeping mirrored` | 3104 | 6; 3 | 75 | 15,643 | 8,394 | none |
 | 0.3, upgraded to `eb437466` | 3105 | 6; 3 | 32 | 9,567 | 5,263 | 67, only at workers that still ran 0.3, which has [that bug](bugs/new-advisory-lock-beside-a-change-of-schema.md) |
+
+## After keys in place and reads of the past
+
+An independent audit recorded what clients sent and got back while nodes failed, moved to new addresses and swapped folders. It ran by `make audit ARGS="--rows 4000 --readers 3 --pause 0.03"`, with three voters. Seeds 4101, 4104, 4106 and 4107 had the scenes, and the two upgrades had no subscription.
+**No write was lost or doubled, and no recorded read was wrong or stale.**
+
+| Commit | Seed | Workers | Faults | Reads | Writes | Promises broken |
+|---|---|--:|--:|--:|--:|---|
+| `d77cd3a3` | 4101 | 6 | 33 | 5,610 | 3,064 | none |
+| `60cab9a3`, `--keeping churned` | 4102 | 6 | 31 | 1,775 | 1,457 | none |
+| 0.3, upgraded to `60cab9a3` | 4103 | 6 | 28 | 3,308 | 1,680 | none |
+| `e898b802`, `--keeping mirrored` | 4104 | 7 | 28 | 3,196 | 1,788 | none |
+| `5ec5c790`, `--keeping forwarded` | 4105 | 6 | 36 | 2,379 | 1,056 | none |
+| `02ba45a6` | 4106 | 6 | 39 | 4,462 | 2,248 | none; the audit [wrongly reported 30](auditing-keys-in-place-and-the-past.md#what-it-found) |
+| `30e47bb2` | 4107 | 6 | 38 | 9,364 | 5,046 | none |
+| 0.3, upgraded to `30e47bb2` | 4108 | 6 | 35 | 11,699 | 6,196 | none |
+
+A fault excuses any `57P03`, `40003` or `40001` until 5 s after the cluster is healthy. The audit has no large catalogs or crowds, no reads of the past and no backups to S3. Its runs are short, and earlier ones missed bugs that reading found.
+[Another entry](auditing-keys-in-place-and-the-past.md) has its other trials and findings.

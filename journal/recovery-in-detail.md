@@ -115,3 +115,18 @@ Few of these were measured. [The journal](bugs/README.md) has the reasons.
 | A backup is restored | A `CHECK` that calls a function, casts or makes an array is not applied to the rows again. An index with such a condition takes one more pass over its table |
 | Sequences | An entry of the log for each `setval`. A round trip to the leader for each statement that draws, unless `CACHE` is above 1 |
 | Entries of over 256 KiB reach a voter | They take turns to arrive, within an eighth of its memory or else alone. Those that wait for verdicts have another eighth, and so have those on their way to other nodes. A node that reads nothing of one for 3 to 6 s is hung up on |
+
+## Further rules of 0.4.0
+
+- **Leaders.** A leader hands over within 5 s if another voter reaches a majority three times as fast, and 3 ms sooner.
+- **Locks.** A new leader waits 10 s for a silent worker's locks, in the tables where it locked rows in its last two seconds. It does not know which rows, and the worker may only be paused. The wait ends when the worker is back, even as a new process.
+- **Receipts** exist only on Linux. Voters that are forced past a node, or find a worker at a new address, wait until 16 s after their start, so that receipts on other machines have lapsed.
+- **Copies of the log** are on the three oldest workers that are up, in different zones where possible. They are synced ten times a second, and no write waits for them. Another worker takes over when one is down or full. A damaged copy counts as none, and is made again.
+  A copy grows only to an eighth of the free space, and is removed if rows need that space. It goes into a `parted-at-*` folder with the store.
+- Voters do not wait for a worker whose shards had all been copied elsewhere. `weir status --json` lists those that they wait for as `awaited_workers`, and broken links as `cut_off` and `cannot_reach`.
+- If no copy reaches from the workers' stores to the furthest entry, the log starts anew at a position where every shard is saved. With three workers or fewer there always is one.
+- The rows of a staged `COPY` are not in the log. So neither the voters, nor workers that fetch entries from each other, go past one unless each of its shards has a replica with the rows. A forced log goes on from before that write. The same holds for a move of a shard to disks that are lost.
+- A copy of a whole `weir up` folder needs no forcing. `weir force-recovery` also prints the silent nodes that may have later writes.
+- **Full disks.** A `DELETE` may use the reserve. A replica that has used up its reserve is copied anew after 90 s, if its rows then fit. A write that a disk refuses is tried again every second. A voter exits if its file system reports a full disk only at fsync, since the pages may have been dropped.
+- **Damage.** A worker scrubs its store at 1 MiB/s. A damaged RocksDB manifest is repaired from a copy. A worker that was away for a staged `COPY` copies its shards from the replicas that took it.
+  Rows of a staged write count as lost only once every replica has answered. After a lost `COPY`, a read that finds its row by primary key still works. A lone voter that has lost the end of its log first tries to go on from the workers.
