@@ -41,7 +41,7 @@ quick:
 	@scripts/prerequisites build lint postgres psql s3
 	@scripts/quick $(AREAS)
 
-# The expected failures: a script for each of the README's known issues. Some need root.
+# The expected failures: a script for each bug in docs/known-issues.md. Some need root.
 known-bugs: build
 	@scripts/prerequisites network
 	@scripts/python tests/known-bugs/run target/release/weir $(ARGS)
