@@ -24,7 +24,7 @@ At `d2a7a1a` the fuzzer found no difference in 675 views, and failed none of 49 
 |---|---|---|
 | 37 | With the leader dead, another voter's disk slow and a dozen clients sending DDL, a small migration took over 30 s, in four of the six trials that were timed | Fixed by `e923200` |
 | 34 | Under churn, one read of a window over a join took 4.8 s with no fault. The limit is 4.5 s | [Explained since](auditing-homes-and-direct-reads.md#the-read-that-took-48-s) |
-| 22, 24 | A worker that fails with the voters; a voter's crash while another is away | [Known issues](../README.md#known-issues) |
+| 22, 24 | A worker that fails with the voters; a voter's crash while another is away | [Known issues](../docs/known-issues.md) |
 | 86 | **A wrong answer:** `MERGE` counted, but skipped, a row that its `WITH` clause had written | Fixed by `5698f4f` |
 | 88 | One session's `ON COMMIT DROP` could drop another's temporary table, and a function could show one to any session | Fixed by `5698f4f` |
 | 43 | A block stopped its worker by reading the definition of its new index, if the table had gained a column | Fixed by `5698f4f` |

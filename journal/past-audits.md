@@ -485,7 +485,7 @@ An independent audit ran these on release builds, with nodes of 512 MiB and up t
 
 | Commit | Seed | Workers | Flags | Faults | Reads | Writes | Promises broken |
 |---|---|--:|---|--:|--:|--:|---|
-| `15fe83e` | 1414 | 7 | `--keeping forwarded --older` | 69 | 36,767 | 15,826 | 22 and 24, by [known issues](../README.md#known-issues); 45, by the audit's own mistake |
+| `15fe83e` | 1414 | 7 | `--keeping forwarded --older` | 69 | 36,767 | 15,826 | 22 and 24, by [known issues](../docs/known-issues.md); 45, by the audit's own mistake |
 | `15fe83e` | 1415 | 6 to 18 | `--first outgrow` | 17 | 23,119 | 9,982 | 30, by the audit's own mistake |
 | `15fe83e` | 1416 | 6 | `--newer`, a rolling upgrade | 82 | 44,844 | 22,846 | none |
 | `b223f6a` | 1417 | 7 | `--keeping churned --threads 2` | 36 | 16,614 | 8,961 | none |
