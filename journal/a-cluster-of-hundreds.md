@@ -1,5 +1,7 @@
 # A cluster of hundreds
 
+**Partly superseded** by [links that batch](links-that-batch.md) and [one hop](one-hop.md).
+
 The most that had run was 12 workers. Every node now counts its messages by kind, and the first runs at 200, real and
 simulated, showed what grows. [the-first-design-at-scale](the-first-design-at-scale.md) has the figures; this has the decisions.
 

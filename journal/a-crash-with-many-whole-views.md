@@ -1,5 +1,7 @@
 # A crash with many whole views
 
+**Superseded** by [pulling answers](pulling-answers.md) and [partial state](partial-state.md). `3a4b18c` has this design.
+
 **Problem.** With 300 views, 43 of them whole, killing one of three workers slowed reads for the rest of the trial. One trial also had
 "wrong or stale answers, or errors", and its verdict did not say which. A verdict now gives the counts and an example.
 

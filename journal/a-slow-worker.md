@@ -1,5 +1,7 @@
 # A worker that is slow, but alive
 
+**Partly superseded** by [one hop](one-hop.md) for forwarded reads. This rule now applies only to lookups in the store.
+
 With one worker of eight running for 2 ms in every 20, the read p99 of the other workers' clients rose five or six times. The aim is twice.
 
 Every defence waited for silence: 25 ms for a home, 20 ms for a merger, at least 15 ms for a store lookup. A worker that

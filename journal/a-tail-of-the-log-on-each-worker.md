@@ -1,5 +1,7 @@
 # A tail of the log on each worker
 
+**Superseded** by [copies of the log](copies-of-the-log.md). `0aaccf10` has this design.
+
 **Problem.** Each worker flushes at a time of its own, and with over three none has every shard. So a crash under writes left no position with every shard, and if the voters had also lost their disks,
 [the cluster needed a backup](bugs/new-uneven-workers-strand-shards.md), though every store was intact.
 

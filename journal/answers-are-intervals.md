@@ -1,5 +1,7 @@
 # An answer is true over an interval
 
+**Partly superseded** by [pulling answers](pulling-answers.md). The intervals remain, and the graphs are gone.
+
 ## The problem
 
 A connection must never go back in time, yet its reads are answered by different graphs: its gateway's,

@@ -1,5 +1,7 @@
 # Cheap misses
 
+**Superseded** by [pulling answers](pulling-answers.md). `3a4b18c` has this design.
+
 **Problem.** With 300 views no rate was held. On eight workers a miss took 7 lookups and 2.4 calls to other workers. The slow fills were
 spread over all views in proportion to their misses, so the guess that a few keys with a wide fan-out set the tail was at most half
 right. Single replies did keep a graph busy for up to 34 ms, but mostly the workers were just busy: 18% in the store, 20% in keyed graphs,

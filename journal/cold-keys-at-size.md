@@ -1,5 +1,7 @@
 # Cold keys at size
 
+**Partly superseded** by [owners](owners.md), which decides who holds a key.
+
 ## The problem
 
 In [the full run](on-separate-machines.md#run-3-the-full-run), rankings took seven minutes to warm, the largest keys of 27 views took minutes each, and a read made 27 lookups. There were three causes.

@@ -1,5 +1,7 @@
 # What a held key costs
 
+**Superseded** by [pulling answers](pulling-answers.md). `3a4b18c` has this design.
+
 ## The problem
 
 With more keys in use than fit in memory, bytes per key decide the miss ratio. The aim was about 150

@@ -1,5 +1,7 @@
 # The first rows of a join, without holding the join
 
+**Superseded** by [pulling answers](pulling-answers.md). `3a4b18c` has this design.
+
 ## The problem
 
 "The newest 25 stories, with their authors" is a top-k over a join. Compiled plainly it holds every

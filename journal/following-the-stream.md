@@ -1,5 +1,7 @@
 # Each worker keeps its own keys exact, from the tables' changes
 
+**Partly superseded** by [the rule of upkeep](the-rule-of-upkeep.md), which replaced rent, and by [workers apart](workers-apart.md), which ended most replays.
+
 **The problem.** A materialization has no rows in the store and no changes in the log ([partial-state](partial-state.md)). An upquery can compute any key of it, but an answer
 that rests on the rows beneath a key is lost with each change to any of them. A story that gets thousands of votes a second would be counted again for every read.
 So a computed key must become a cell, and something must work out how that cell changes, from entries that have only the tables' rows.

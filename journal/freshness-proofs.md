@@ -1,5 +1,7 @@
 # Proofs of freshness wait for the leader's next round
 
+**Partly superseded** by [half of the workers](half-of-the-workers.md), for reads during an outage of the voters.
+
 **Problem.** Every worker needs a recent round trip to a confirmed leader, the voters may talk to few
 peers, and a failover must fit inside the staleness bound of one second.
 

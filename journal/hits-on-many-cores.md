@@ -1,5 +1,7 @@
 # Hits on many cores, and through many connections
 
+**Partly superseded** by [pulling answers](pulling-answers.md). Lanes and each thread's copies are gone.
+
 All figures are of `lanternpost rows --rows hits,connections` on a quiet 32-core machine, the median of three alternating
 runs, unless they say otherwise. [performance.md](figures-of-the-first-release.md#single-costs) has every run.
 

@@ -1,5 +1,7 @@
 # The graph: keys hold keys, and holes are data
 
+**Superseded** by [pulling answers](pulling-answers.md). `3a4b18c` has this design.
+
 ## The problem
 
 Partial state goes wrong where a fill meets a change. Noria and ReadySet send fills down paths of their

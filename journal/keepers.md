@@ -1,5 +1,7 @@
 # Keepers and the shared pass
 
+**Superseded** by [owners](owners.md). `0aaccf10` has this design.
+
 ## The problem
 
 With partial state, a key's first read computes it. That is a few rows for most keys, and millions for a hot story's count or a large topic's ranking. Each worker would compute such a key for

@@ -1,5 +1,7 @@
 # Keys that do not reach every table
 
+**Superseded** by [pulling answers](pulling-answers.md). `3a4b18c` has this design.
+
 At first a keyed view was partial only if its key narrowed down every table, and otherwise all of it was
 kept. So one `(SELECT max(score) FROM stories)`, one `NOT IN`, a full join, or a key from a left join's right
 side turned a view of a million keys into a whole one. All of what follows was argued, not timed.

@@ -1,5 +1,7 @@
 # Mending what 0.2 stored
 
+**Partly superseded** by [verifying before serving](verifying-before-serving.md). The checks now end before any client is served.
+
 **Problem.** A catalog holds bound plans, and vouches for its constraints. So a fix in the binder did not reach the views that 0.2 had made, and a constraint that 0.2 had let rows break stayed valid. The planner went on trusting a false unique key, and the backup of such a cluster did not restore.
 
 ## Plans

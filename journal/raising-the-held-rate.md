@@ -1,5 +1,7 @@
 # Raising the held rate
 
+**Partly superseded** by [pulling answers](pulling-answers.md). Lanes, and the forwarding and storm control that are described here, are gone.
+
 **Problem.** The [baseline](baseline.md) held 10,500 reads/s on four cores, a quarter of its peak, and on keyed views less than
 PostgreSQL. Profiles were flat, and most of a worker's time went to misses. The method is the baseline's. Each figure is one run, and
 runs of one binary differ by a tenth, so only larger differences mean anything.

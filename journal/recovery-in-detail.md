@@ -1,5 +1,7 @@
 # Recovery in detail
 
+**Partly superseded** by [receipts](receipts.md), [copies of the log](copies-of-the-log.md) and [half of the workers](half-of-the-workers.md). [The last section](#further-rules-of-040) has the later rules.
+
 [docs/failures.md](../docs/failures.md) says what an operator does. It used to say how each recovery works too, and with that it was too long to use in an outage.
 These are the rules and their reasons, as of 0.2.0. Most came from [a bug](bugs/README.md).
 

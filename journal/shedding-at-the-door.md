@@ -1,5 +1,7 @@
 # Shedding at the door
 
+**Superseded** by [pulling answers](pulling-answers.md). `3a4b18c` has this design.
+
 **Problem.** A storm beyond what could be filled took the other views' p99 to seconds, and its refusals were no quicker.
 [Rationing the lanes' time](cheap-misses.md#storms-a-failure) had not helped.
 

@@ -1,5 +1,7 @@
 # A change of no use is skipped by the digests of its columns
 
+**Partly superseded** by [pulling answers](pulling-answers.md). The digests remain, and tripwires and links are gone.
+
 **Problem.** Every worker gets every change. At 250,000 a second, a quarter of a core is 1 µs for each. Reading the
 consumers showed where it went: the stream allocated every row; the store built a key for each index only to learn its
 shard; each lane did so again, and searched a B-tree of tripwires; and each whole view unpacked every row of its tables

@@ -1,5 +1,7 @@
 # Whole views without their rows
 
+**Superseded** by [pulling answers](pulling-answers.md) and [partial state](partial-state.md). `3a4b18c` has this design.
+
 ## The problem
 
 A partition of the front page held every story of its shards with its vote count, to show 25: 53 MB on each

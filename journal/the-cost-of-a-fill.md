@@ -1,5 +1,7 @@
 # What a fill costs, and who waits for it
 
+**Partly superseded** by [batches of packed fields](batches-of-packed-fields.md): rows now move in batches.
+
 **The problem.** Once answers were pulled, a feed still cost 180 to 400 µs a read, against a guess of 30. A cheap view beside it had a p99 of 11 to 66 ms. And a
 whole site ran at a tenth of its speed for its first half minute. We timed the fills of each view, and profiled the hard 300-view site and the two merges.
 

@@ -1,5 +1,7 @@
 # What following a write costs, and why it collapsed
 
+**Partly superseded** by [the rule of upkeep](the-rule-of-upkeep.md), which replaced rent, and by [far keys](far-keys.md).
+
 **The problem.** Each worker paid 62 µs for every write of the cluster, against a goal of 2 ([hints](hints.md)). Worse, four workers collapsed at 4,000 writes a second beside as many reads: the median read took 6 s.
 
 All runs are single, on 6 or 7 cores of a machine with a load of 60 or far more. **One binary gave 186 µs in one run and 128 in another,** so trust the counts and the collapses, and no difference in time of under a half.

@@ -1,5 +1,7 @@
 # The first design at scale
 
+**Superseded** by [the runs on separate machines](on-separate-machines.md).
+
 These runs came before partial state, and unless one says otherwise it is of the [earlier design](figures-of-the-first-release.md#the-earlier-design) of views, which forwarded reads and merged whole views up the tree.
 Where "the present design" is named below, it is that of stored tables. [a-cluster-of-hundreds](a-cluster-of-hundreds.md) has the decisions that they led to, and [on-separate-machines](on-separate-machines.md) the later runs.
 

@@ -1,5 +1,7 @@
 # The path of a read, from bytes to bytes
 
+**Partly superseded** by [one hop](one-hop.md), which replaced the forwarding that is described here.
+
 **Problem.** Most statements are reads of one key that is already in memory. Whatever the protocol and the
 session add to that lookup is most of the cost of the system's commonest operation.
 

@@ -1,5 +1,7 @@
 # Upgrading followed tables
 
+**Partly superseded** by [what keeps a table from being read](what-keeps-a-table-from-being-read.md).
+
 Release 0.2 could put values in the wrong column, so its followed tables cannot be trusted. Copying them all again [paused their readers, and could lose their rows](bugs/new-upgrade-empties-followed-tables.md).
 
 | Option | Why not |

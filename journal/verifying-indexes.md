@@ -1,5 +1,7 @@
 # Verifying the indexes of 0.2
 
+**Partly superseded** by [verifying before serving](verifying-before-serving.md). The checks now end before any client is served.
+
 **Problem.** [Bug 10.1](bugs/10.1-dropped-index-loses-a-write.md) committed changes with a stale old row. Each replica then removed the wrong entry from every other index, and left the right one. So an index of 0.2 may have a row that its table lacks, or lack one. All replicas agree on that, so neither scrubbing nor repair sees it.
 
 | Option | Verdict |

@@ -1,6 +1,6 @@
 # A voter catches up before Raft starts
 
-**Partly superseded:** when most voters have restarted, they now [also hear from the workers](a-log-that-goes-back.md).
+**Partly superseded:** when most voters have restarted, they now [also hear from the workers](a-log-that-goes-back.md). A voter whose process has restarted goes on by its [receipt](receipts.md).
 
 **Problem.** The same command line must restart a voter whether its disk is intact, old or empty, and
 it cannot tell which. Raft loses committed entries if a voter forgets an acknowledgement or a vote.

@@ -1,5 +1,7 @@
 # Watching 300 views on 200 workers
 
+**Partly superseded** by [charging a view](charging-a-view.md). Lanes are gone.
+
 **The problem.** An operator wants each view's rate, hit ratio, lag, memory and hottest keys. A hit is a hash lookup, so
 anything shared that it must touch is a large part of its cost; and 200 workers times 300 views is too much to send
 anywhere all the time. The options below were argued. None was timed against another.

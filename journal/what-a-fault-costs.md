@@ -1,5 +1,7 @@
 # What a fault costs
 
+**Partly superseded** by [warming a worker](warming-a-worker.md). Whole views are no longer built after a crash.
+
 **Problem.** `make bench-faults` showed no errors, but a crash was felt for 1.6 to 3.3 s, a slow worker cost the others 2.3 to 3.9 times their
 read p99, restarts in turn took it to 1.4 to 2.5 s, and a rebuild took write p99 to 3 to 32 times normal. Each figure below is one run of that
 benchmark. [The past runs](past-audits.md#how-long-faults-hold-clients-up) list them all, with one that went badly.

@@ -1,5 +1,7 @@
 # Which views share state
 
+**Superseded** by [pulling answers](pulling-answers.md). `3a4b18c` has this design.
+
 Views that differ only in a filter, an order or a projection should hold their state once. But those are just what
 is pushed to the store, so that a key of a million rows sends a few, and then no two such views have an equal operator.
 The first answer built a new view on an earlier one that had all its rows and columns. That left out siblings of which

@@ -1,5 +1,7 @@
 # Late keys, tolls and crews
 
+**Mostly superseded** by [the rule of upkeep](the-rule-of-upkeep.md) and [owners](owners.md). Tolls and crews are gone.
+
 Two problems came from [the full run](on-separate-machines.md#run-5-the-full-run-again): an overload fed itself, and every worker followed every operator. The first is mended. The second is eased, and still far from its goal of 2 µs for a write.
 
 Runs on one machine are single, on 7 cores, beside a load of 80 to 190. **The same work took up to twice as long in one as in another,** so trust the counts.

@@ -1,5 +1,7 @@
 # Whole views in a large cluster
 
+**Superseded** by [pulling answers](pulling-answers.md) and [partial state](partial-state.md). `3a4b18c` has this design.
+
 ## The problem
 
 The first design ([partitions, feeds and an exchange](whole-views.md)) was right, and had only been run on

@@ -1,5 +1,7 @@
 # Whole views: partitions are keys, and feeds meet at round numbers
 
+**Superseded** by [pulling answers](pulling-answers.md) and [partial state](partial-state.md). `3a4b18c` has this design.
+
 ## The problem
 
 A front page ranked by votes has no key that leads to an index, so every story's count must be kept.

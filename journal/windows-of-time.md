@@ -1,6 +1,6 @@
 # Windows of time are stored, and entries in the log move their edge
 
-**Partly superseded:** a window that holds up the others is now [suspended](bugs/4.11-one-window-stops-all.md), and a read has [a floor in time](bugs/2.17-window-ignores-consistency.md).
+**Partly superseded** by [partial state](partial-state.md). Each worker now moves the windows that it holds, by the entries' own time, and a read has [a floor in time](bugs/2.17-window-ignores-consistency.md).
 
 **The problem.** A count of the last day's votes read the time, so it was [not stored](stored-tables.md). Each miss read the day's votes, and its answer was true at
 one position only. "Trending" is among the first views that a site asks for, and it broke law 9.
