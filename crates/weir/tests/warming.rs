@@ -96,8 +96,8 @@ fn segments_are_loaded_before_any_read_by_a_newcomer_and_after_a_restart_of_all(
          CREATE MATERIALIZED VIEW pages WITH (key = 'id') AS
              SELECT a.id, b.title FROM stories a JOIN stories b ON b.id = a.id + 10000",
     )?;
-    let await_segments = |worker: &Node| {
-        wait_for("its segments", || {
+    let await_segments = |worker: &Node, cause: &str| {
+        wait_for(&format!("the segments of {} after {cause}", worker.name()), || {
             ensure!(worker.metrics()?.get("weir_store_segments")? as u32 > 1, "it has too few");
             Ok(())
         })
@@ -105,12 +105,18 @@ fn segments_are_loaded_before_any_read_by_a_newcomer_and_after_a_restart_of_all(
     for worker in &cluster.workers {
         let mut client = worker.connect()?;
         let read = client.prepare("SELECT * FROM pages WHERE id = $1")?;
+        // Lookups count only once a review has seen that their index is read. All of these may fit between two reviews.
+        client.query(&read, &[&0])?;
+        wait_for("a review of the index", || {
+            ensure!(worker.metrics()?.get("weir_store_changes_bytes")? > 0.0, "none has seen it");
+            Ok(())
+        })?;
         (1..3000).try_for_each(|id: i32| client.query(&read, &[&id]).map(drop))?;
-        await_segments(worker)?;
+        await_segments(worker, "its reads")?;
     }
-    await_segments(cluster.add_worker()?)?;
+    await_segments(cluster.add_worker()?, "it has joined")?;
 
     cluster.workers.iter_mut().try_for_each(|worker| worker.stop().map(drop))?;
     cluster.workers.iter_mut().try_for_each(Node::start)?;
-    cluster.workers.iter().try_for_each(await_segments)
+    cluster.workers.iter().try_for_each(|worker| await_segments(worker, "a restart of all"))
 }
