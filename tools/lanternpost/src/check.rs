@@ -163,16 +163,24 @@ pub(crate) struct Checker<'a> {
 impl Checker<'_> {
     /// Checks the cells of all rows, one row after another, and gives the number of rows.
     pub(crate) fn check(&self, rules: &Rules, cells: &[Cell]) -> Result<usize, Flaw> {
-        if !cells.len().is_multiple_of(rules.width) {
-            return Err(Flaw::Wrong(format!("rows must have {} columns", rules.width)));
-        }
-        let rows = cells.chunks_exact(rules.width);
+        self.check_count(rules, self.check_rows(rules, cells)?)
+    }
+
+    /// Checks how many rows a whole answer has, and gives that number.
+    pub(crate) fn check_count(&self, rules: &Rules, rows: usize) -> Result<usize, Flaw> {
         let mut count = if rules.rows.is_empty() { Bounds::ANY } else { Bounds::exactly(0) };
         for term in &rules.rows {
             count = count + self.bounds(term, &[])?;
         }
-        within(rows.len() as i64, count.at_most(rules.at_most), "the number of rows")?;
+        within(rows as i64, count.at_most(rules.at_most), "the number of rows").map(|()| rows)
+    }
 
+    /// Checks some consecutive rows of an answer, and gives their number.
+    pub(crate) fn check_rows(&self, rules: &Rules, cells: &[Cell]) -> Result<usize, Flaw> {
+        if !cells.len().is_multiple_of(rules.width) {
+            return Err(Flaw::Wrong(format!("rows must have {} columns", rules.width)));
+        }
+        let rows = cells.chunks_exact(rules.width);
         let mut expected = String::with_capacity(128);
         for row in rows.clone() {
             for (text, subject, term) in &rules.checks {

@@ -155,6 +155,13 @@ impl<'a> Driver<'a> {
                         .push_back((now + RETRY_DELAY, stage.refused(request, &code, record))),
                 }
             });
+            // A cache is given its replies whole.
+            if cache.is_none() {
+                pool.take_rows(event, |request, rows| {
+                    stage.partly_answered(request, rows, record);
+                    request.sent.elapsed() < PATIENCE
+                });
+            }
         }
         if let Some(cache) = cache {
             cache.receive(event, buffer, |request, found, now| {

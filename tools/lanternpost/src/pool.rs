@@ -164,13 +164,27 @@ impl<'a, T> Pool<'a, T> {
         buffer: &mut [u8],
         answered: impl FnMut(T, &[u8], Instant),
     ) {
-        let index = event.token().0.wrapping_sub(self.first_token);
-        let connection = self.slots.get_mut(index).and_then(|slot| slot.connection.as_mut());
-        if connection
-            .is_some_and(|open| open.receive(buffer, answered).is_err() || event.is_read_closed())
+        if let Some((index, open)) = self.connection_of(event)
+            && (open.receive(buffer, answered).is_err() || event.is_read_closed())
         {
             self.fail_over(index);
         }
+    }
+
+    /// Hands over the rows so far of a large reply on the connection that `event` is for. If `take` says that the rest
+    /// is not wanted, the connection is closed.
+    pub(crate) fn take_rows(&mut self, event: &Event, take: impl FnOnce(&mut T, &[u8]) -> bool) {
+        if let Some((index, open)) = self.connection_of(event)
+            && open.take_rows(take) == Some(false)
+        {
+            self.fail_over(index);
+        }
+    }
+
+    /// The connection that `event` is for, and its slot, if that is one of this pool's.
+    fn connection_of(&mut self, event: &Event) -> Option<(usize, &mut Connection<T>)> {
+        let index = event.token().0.wrapping_sub(self.first_token);
+        Some((index, self.slots.get_mut(index)?.connection.as_mut()?))
     }
 
     fn fail_over(&mut self, index: usize) {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::check::{Cell, Checker, Flaw};
+use crate::check::{Checker, Flaw, Rules};
 use crate::event::Event;
 use crate::keys::Domain;
 use crate::pool::SILENCE;
@@ -43,19 +43,21 @@ pub(crate) struct Request {
     pub sent: Instant,
     depth: usize,
     server: usize,
+    /// How many rows of the latest attempt's reply have been checked and let go.
+    earlier_rows: usize,
     /// Whether it is part of a surge, or an earlier attempt went to an afflicted worker.
     pub subject: bool,
 }
 
 impl Request {
     pub(crate) fn new(operation: Operation, due: Instant) -> Request {
-        Request { operation, due, sent: due, depth: 0, server: 0, subject: false }
+        Request { operation, due, sent: due, depth: 0, server: 0, earlier_rows: 0, subject: false }
     }
 
     /// Ends its statements or its command on `connection`, which had `depth` requests before it.
     pub(crate) fn finish(self, connection: &mut Connection<Request>, depth: usize, now: Instant) {
-        let server = connection.server;
-        connection.finish(Request { sent: now, depth: depth + 1, server, ..self }, now);
+        let (server, depth) = (connection.server, depth + 1);
+        connection.finish(Request { sent: now, depth, server, earlier_rows: 0, ..self }, now);
     }
 }
 
@@ -125,8 +127,11 @@ impl Stage<'_> {
         let mut cells = Cells::new();
         match (decode(reply, &mut cells), request.operation) {
             (_, Operation::Store) => {}
-            (Ok(()), Operation::Read { view, key }) => {
-                let rows = self.check(view, key, request.sent, &cells, record);
+            (Ok(()), Operation::Read { view, .. }) => {
+                let rows = self.check(request, record, |checker, rules| {
+                    let rows = request.earlier_rows + checker.check_rows(rules, &cells)?;
+                    checker.check_count(rules, rows)
+                });
                 let ms = (now - request.sent).as_millis() as u64;
                 if ms as f64 > READ_P99_MS
                     && request.depth == 1
@@ -159,24 +164,35 @@ impl Stage<'_> {
         Ok(())
     }
 
+    /// Checks the next rows of a reply that has not ended. The last of them comes again with those that follow.
+    pub(crate) fn partly_answered(&self, request: &mut Request, rows: &[u8], record: &mut Record) {
+        let rows = self.check(request, record, |checker, rules| {
+            let mut cells = Cells::new();
+            decode(rows, &mut cells).map_err(|refusal| Flaw::Wrong(refusal.message))?;
+            checker.check_rows(rules, &cells)
+        });
+        request.earlier_rows += rows.saturating_sub(1);
+    }
+
     fn failed(&self, request: &Request, error: &Refusal, sql: &str, record: &mut Record) {
         record.flaws.errors += 1;
         record.flaws.describe(format!("{} {}: {sql}", error.code, error.message));
         self.give_up(request, record);
     }
 
-    /// Records what is the matter with an answer, if anything, and otherwise counts its rows.
+    /// Records what `judge` finds the matter with a read's answer, if anything, and otherwise gives its count of rows.
     fn check(
         &self,
-        view: usize,
-        key: u64,
-        sent: Instant,
-        cells: &[Cell],
+        request: &Request,
         to: &mut Record,
+        judge: impl FnOnce(&Checker, &Rules) -> Result<usize, Flaw>,
     ) -> usize {
+        let Request { operation: Operation::Read { view, key }, sent, .. } = *request else {
+            return 0;
+        };
         let (view, load) = (self.views[view], self.load);
         let checker = Checker { site: &load.site, ledger: &load.ledger, key, sent };
-        checker.check(&view.rules, cells).unwrap_or_else(|flaw| {
+        judge(&checker, &view.rules).unwrap_or_else(|flaw| {
             match flaw {
                 Flaw::Wrong(_) => to.flaws.wrong += 1,
                 Flaw::Stale(_) => to.flaws.stale += 1,

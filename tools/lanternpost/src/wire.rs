@@ -1,7 +1,8 @@
 //! A pipelined connection that never blocks, and does as little per request as it can.
 //!
 //! To a database, a request is a Bind and an Execute for each statement and then one Sync, so it is one
-//! transaction and ends in ReadyForQuery. A reply is handed over whole, as a slice of the receive buffer.
+//! transaction and ends in ReadyForQuery. A reply is handed over as a slice of the receive buffer: whole,
+//! unless it is large and its first rows are [taken](Connection::take_rows) while it arrives.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
@@ -62,6 +63,8 @@ pub(crate) struct Connection<T> {
     input: BytesMut,
     /// How much of `input` is whole messages of a reply that has not ended.
     scanned: usize,
+    /// Where the last of those messages starts.
+    last_message: usize,
     /// Whether the request being queued prepares a statement.
     prepares: bool,
     /// Each with whether it prepares a statement too.
@@ -101,6 +104,7 @@ impl<T> Connection<T> {
             output,
             input: BytesMut::new(),
             scanned: 0,
+            last_message: 0,
             pending: VecDeque::new(),
             silent_since: Instant::now(),
         })
@@ -203,6 +207,18 @@ impl<T> Connection<T> {
         }
     }
 
+    /// If much of a reply has arrived, calls `take` with its request and those rows, and lets them go.
+    /// The last one stays as the first of the rest, so that their order can be checked.
+    pub(crate) fn take_rows<R>(&mut self, take: impl FnOnce(&mut T, &[u8]) -> R) -> Option<R> {
+        if self.scanned <= LARGE_REPLY_BYTES || self.input[self.last_message] != b'D' {
+            return None;
+        }
+        let taken = take(&mut self.pending.front_mut()?.0, &self.input[..self.scanned]);
+        self.input = BytesMut::from(&self.input[self.last_message..]);
+        self.scanned -= std::mem::take(&mut self.last_message);
+        Some(taken)
+    }
+
     /// Scans to the end of the first reply, if all of it is there, and says where its content is.
     fn next_reply(&mut self) -> Option<Range<usize>> {
         let Some(handshake) = &mut self.handshake else {
@@ -212,6 +228,7 @@ impl<T> Connection<T> {
         };
         loop {
             let (tag, body) = message(&self.input[self.scanned..])?;
+            self.last_message = self.scanned;
             self.scanned += HEADER + body.len();
             // A connection whose login fails never becomes ready, and is given up as silent.
             if tag == b'R' {
@@ -278,4 +295,40 @@ fn decode_row<'a>(body: &'a [u8], cells: &mut Cells<'a>) -> Option<()> {
         rest = after;
     }
     Some(())
+}
+
+#[test]
+fn a_large_reply_is_taken_in_pieces_that_overlap_by_one_row() {
+    const ROWS: u32 = 1_000_000;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (servers, poll) = ([listener.local_addr().unwrap()], mio::Poll::new().unwrap());
+    let login = Login::default();
+    let protocol = Protocol::Postgres(&login, None);
+    let mut open = Connection::open(&servers, 0, protocol, poll.registry(), Token(0)).unwrap();
+    open.finish(Vec::new(), Instant::now());
+    let mut server = listener.accept().unwrap().0;
+
+    let ready = *b"Z\0\0\0\x05I";
+    let row =
+        |n: u32| [*b"D\0\0\0\x0e\0\x01\0\0\0\x04"].concat().into_iter().chain(n.to_be_bytes());
+    let sent = Vec::from_iter(ready.into_iter().chain((0..ROWS).flat_map(row)).chain(ready));
+    let add = |numbers: &mut Vec<u32>, piece: &[u8]| {
+        assert!(piece.len() < 2 * LARGE_REPLY_BYTES);
+        let (mut cells, repeated) = (Cells::new(), numbers.pop());
+        decode(piece, &mut cells).unwrap();
+        let number = |cell: &Cell| u32::from_be_bytes(cell.unwrap().try_into().unwrap());
+        assert_eq!(number(&cells[0]), repeated.unwrap_or(0));
+        numbers.extend(cells.iter().map(number));
+    };
+    let (mut packets, mut answer) = (sent.chunks(4000), None);
+    while answer.is_none() {
+        server.write_all(packets.next().unwrap_or_default()).unwrap();
+        let answered = |mut numbers, reply: &[u8], _| {
+            add(&mut numbers, reply);
+            answer = Some(numbers);
+        };
+        open.receive(&mut [0; 8000], answered).unwrap();
+        open.take_rows(add);
+    }
+    assert!(answer.unwrap().into_iter().eq(0..ROWS));
 }
