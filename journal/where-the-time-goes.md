@@ -183,3 +183,11 @@ The backfill took 418 s, having lost a worker on the way, so the cold view was n
 Read p99 was unchanged by the backfill and by the loss itself, and rose threefold while shards were copied and afterwards. `weir status` then said that reads of `profile_hits` kept failing. Neither has been diagnosed.
 
 The run took 245 core-hours, of which 75 went to loading.
+
+## The full run of release 0.4
+
+**The questions,** which the third run left open:
+
+1. Are all answers right through the backfill, the storm, the destroyed worker and the killed leader? No run at this size has had valid checks through those.
+2. What does the build that users get serve, with link-time optimization and a new profile? How much of that goes to the one view whose answers have millions of rows?
+3. Is the largest shard now rebuilt in time, and do heavy keys survive a restart of all nodes?
