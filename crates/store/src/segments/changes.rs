@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use weir_planted::Bug;
-use weir_types::{Digest, Position, prefetch_value};
+use weir_types::{Digest, Position, prefetch_to_write, prefetch_value};
 
 const WAYS: usize = 7;
 const NUMBER_BITS: u32 = 20;
@@ -95,6 +95,12 @@ impl Table {
     fn set(&self, key: KeyHash) -> &Set {
         let hash = key.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         &self.sets.0[((u128::from(hash) * self.sets.0.len() as u128) >> 64) as usize]
+    }
+
+    /// Starts to load what [`record`](Self::record) will write.
+    #[inline]
+    pub fn prefetch(&self, key: KeyHash) {
+        prefetch_to_write(std::ptr::from_ref(self.set(key)).addr());
     }
 
     pub fn record(&self, key: KeyHash, position: Position) {

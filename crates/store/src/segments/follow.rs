@@ -17,14 +17,13 @@ use weir_plan::ChangedRows;
 use weir_planted::Bug;
 use weir_types::{HashMap, IndexId, Position, ShardId, TableId};
 
-use super::changes::{Changes, KeyHash, MAX_SEGMENTS, Sets, Table};
+use super::changes::{Changes, MAX_SEGMENTS, Sets, Table};
 use super::copies::Stamps;
+use super::edits::{Edits, key_and_value, parts};
 use super::grouping::Grouping;
 use super::held::Held;
-use super::lists::{Lists, Name};
+use super::lists::Lists;
 use super::{Directory, Gathered, Index, Segment, Segments, State};
-use crate::engine::Write;
-use crate::keys;
 use crate::layout::{Entry, Layout};
 
 /// Entries with no more rows than this, and bytes, are applied on a thread that serves clients.
@@ -146,15 +145,18 @@ impl Writing<'_> {
         let spare_bytes = spare_bytes.load(Relaxed).max(overdraft_bytes.load(Relaxed));
         let spare_bytes = spare_bytes.max(LIGHT_BYTES * 4);
         let by_source = std::mem::take(&mut self.follower.by_source);
+        let changes = self.segments.changes.load();
+        let mut edits = Edits::new(*position, &changes.latest);
         for rows in entry.changes.by_table(&state.catalog, |table| by_source.contains_key(&table)) {
             let indexes = &by_source[&rows.table.id];
             for index in indexes {
                 match entry.changes.size() * indexes.len() <= spare_bytes {
-                    true => self.patch(index, rows, *position),
+                    true => self.patch(index, rows, &mut edits),
                     false => index.segments.iter().for_each(|segment| self.drop_segment(segment)),
                 }
             }
         }
+        edits.finish();
         self.follower.by_source = by_source;
         self.segments.applied.store(position.0, Release);
     }
@@ -196,38 +198,16 @@ impl Writing<'_> {
         });
     }
 
-    fn patch(&mut self, index: &Index, rows: ChangedRows, position: Position) {
+    fn patch<'i>(&mut self, index: &'i Index, rows: ChangedRows, edits: &mut Edits<'i>) {
         let digests = index.layout.shard_column.map(|column| rows.digests(column));
         let is_followed = |&row: &usize| {
             digests.is_none_or(|it| index.segment(it[row]).is_followed.load(Relaxed))
         };
-        let changes = self.segments.changes.load();
         for change in rows.changes(rows.numbers().filter(is_followed)) {
             let sides =
                 [&change.before, &change.after].map(|it| it.as_ref().map(|row| row.as_bytes()));
-            let is_worked_out = index.edits(sides, &mut self.follower.entries, |key, value| {
-                let (name, rest) = parts(key);
-                let segment = index.segment(name.digest);
-                match &mut *segment.state.write() {
-                    State::Absent => return,
-                    State::Loading(_) if Bug::GatherNoEdits.is_planted() => {}
-                    State::Loading(gathered) => {
-                        gathered
-                            .edits
-                            .push(value.map_or(Write::Delete(key), |it| Write::Put(key, it)));
-                        gathered.positions.push(position);
-                    }
-                    State::Resident(held) => {
-                        if value.is_some() || !Bug::RecordOnlyNewKey.is_planted() {
-                            changes.latest.record(KeyHash::of(held.number, name.digest), position);
-                        }
-                        let value = index.value_after(&held.lists, (name, rest), value);
-                        held.edit(position, name, rest, value.as_deref());
-                    }
-                }
-                segment.edits.fetch_add(1, Relaxed);
-            });
-            if !is_worked_out {
+            let push = |key: &[u8], value: Option<&[u8]>| edits.push(index, key, value);
+            if !index.edits(sides, &mut self.follower.entries, push) {
                 return index.segments.iter().for_each(|segment| self.drop_segment(segment));
             }
         }
@@ -383,10 +363,8 @@ impl Load {
         let (edits, positions) =
             self.gathered(|it| (std::mem::take(&mut it.edits), std::mem::take(&mut it.positions)))?;
         for (write, position) in edits.iter().zip(positions) {
-            let ((name, rest), value) = match write {
-                Write::Put(key, value) => (parts(key), Some(value)),
-                Write::Delete(key) | Write::DeletePrefix(key) => (parts(key), None),
-            };
+            let (key, value) = key_and_value(write);
+            let (name, rest) = parts(key);
             if !self.stamps.cover(name, position) || Bug::ReplayCopiedEdits.is_planted() {
                 let value = self.index.value_after(lists, (name, rest), value);
                 lists.edit(name, rest, value.as_deref());
@@ -394,12 +372,6 @@ impl Load {
         }
         Some(edits.len())
     }
-}
-
-/// The first column of an entry's key, from after its index and its bucket, and the rest.
-pub fn parts(key: &[u8]) -> (Name<'_>, &[u8]) {
-    let column = keys::first_column(key);
-    (Name::of(column), &key[1 + column.len()..])
 }
 
 /// How an index is stored, if every replica that is whole has the same entries of it, and those follow from the stream's changes.

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use weir_planted::Bug;
-use weir_types::{Digest, Position};
+use weir_types::{Digest, Position, prefetch_to_write};
 
 use super::lists::{Block, Entries, Lists, Name, block_with, edited, first_key};
 use super::symbols::Symbols;
@@ -96,6 +96,14 @@ impl Held {
             + self.lists.bytes()
             + self.undos.capacity() * size_of::<Undo>()
             + self.undo_bytes
+    }
+
+    /// Starts to load the place where the next edit will be noted.
+    #[inline]
+    pub fn prefetch_undos(&self) {
+        if let Some(last) = self.undos.back() {
+            prefetch_to_write(std::ptr::from_ref(last).addr() + 2 * size_of::<Undo>() - 1);
+        }
     }
 
     /// Puts or deletes an entry, for the entry of the log at `position`.

@@ -132,6 +132,16 @@ impl Lists {
         prefetch_all(&page[..page.len().min(3 * PAGE_BYTES)]);
     }
 
+    /// Starts to load the first and the last block of a list, if it is long. Most edits are near an end.
+    #[inline]
+    pub fn prefetch_blocks(&self, name: Name) {
+        if let Entries::Long(blocks) = self.get(name).entries {
+            for block in [&blocks[0], &blocks[blocks.len() - 1]] {
+                prefetch_all(&block[..block.len().min(BLOCK_BYTES)]);
+            }
+        }
+    }
+
     /// The list of `name`. Most are empty.
     #[inline]
     pub fn get(&self, name: Name) -> List<'_> {

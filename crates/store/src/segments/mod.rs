@@ -9,7 +9,7 @@
 //! | [`lists`], [`held`], [`symbols`] | One segment's entries, now and a moment ago, and how its values are compressed |
 //! | [`changes`] | Which keys have changed, and when |
 //! | [`read`], [`pages`] | Lookups: heads that are lent, and any other as a replica would answer it |
-//! | [`follow`] | The one writer. Only it begins, installs, patches and drops a segment |
+//! | [`follow`], [`edits`] | The one writer. Only it begins, installs, patches and drops a segment |
 //! | [`load`], [`copies`], [`builder`], [`pace`] | Load a segment from the disk or from a home's memory, in a part of the time |
 //! | [`grouping`], [`groups`], [`group_scan`] | Segments of a materialization, with an entry for each group of an index's rows |
 //! | [`rule`], [`upkeep`], [`forecast`] | Which segments are worth their memory, the task that sees to that, and what it expects at a start |
@@ -17,6 +17,7 @@
 mod builder;
 mod changes;
 mod copies;
+mod edits;
 mod follow;
 mod forecast;
 mod group_scan;
