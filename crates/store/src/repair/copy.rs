@@ -4,6 +4,8 @@
 //! is read at the position that this worker has reached. So no snapshot is held for long, any replica can
 //! give the next page, and a restart resumes from the last that the [inflow](crate::inflow) has stored.
 //!
+//! Only a page tells where the next one starts. While no other shard wants the room, that is read while this is stored.
+//!
 //! What is copied must be written to a disk that clients' reads, and perhaps a
 //! voter's fsyncs, are waiting for. So while there are clients, copies yield as backfills do.
 
@@ -13,6 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::join;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -105,7 +108,7 @@ async fn copy(
     let peers = peers(replica, shard);
     // How many peers in a row have given nothing. Each may be damaged in another place. An index that
     // one lacks is done without, and filled later, only when none of them has given it.
-    let (mut failures, mut taken) = (0, None);
+    let (mut failures, mut taken, mut ahead) = (0, None, None::<(CopyPage, RawPage, _)>);
     for peer in peers.iter().cycle() {
         while failures < 2 * peers.len() {
             if !replica.has_spare_room().await {
@@ -121,16 +124,26 @@ async fn copy(
             {
                 return;
             }
-            let max_bytes = (room.num_permits() == 1).then_some(SLOT_BYTES);
-            let request = CopyPage {
+            let request = |at, from, max_bytes| CopyPage {
                 at,
                 shard,
-                from: from.clone(),
+                from,
                 since: Some(since),
                 full_bytes,
                 max_bytes,
             };
-            let reply = replica.endpoint.call(peer, request, CALL_TIMEOUT).await;
+            let is_next = |it: &CopyPage| it.from == from && it.since == Some(since);
+            let (at, reply) = match ahead.take().filter(|(request, ..)| is_next(request)) {
+                Some((request, page, its_room)) => {
+                    room = its_room;
+                    (request.at, Ok(Ok(page)))
+                }
+                None => {
+                    let max_bytes = (room.num_permits() == 1).then_some(SLOT_BYTES);
+                    let request = request(at, from.clone(), max_bytes);
+                    (at, replica.endpoint.call(peer, request, CALL_TIMEOUT).await)
+                }
+            };
             let is_withheld = matches!(reply, Ok(Err(Declined::NeedsRoom(_))));
             let mut page = reply.ok().and_then(Result::ok);
             if failures < peers.len() {
@@ -144,18 +157,32 @@ async fn copy(
             let Some(page) = page else { break };
             let (rows, bytes, RawPage { chunks, lacking, resume }) =
                 (page.rows(), page.bytes(), page);
+            // The margin spares pages of about a slot from being read twice.
+            let is_small = bytes <= SLOT_BYTES / 2;
+            let next = resume.as_deref().filter(|_| !is_small).map(Bytes::copy_from_slice);
+            let read_ahead = async {
+                let (from, room) = (next?, slots.try_acquire_many(FULL_PAGE_SLOTS as u32).ok()?);
+                let request = request(replica.writer.lock().await.written_keys()?.0, from, None);
+                Some((request.clone(), ask(replica, peer, request).await?, room))
+            };
             let end = Cursor { resume, lacking, scanned: 0 };
             let page = Page { at, baseline: since, shard, from: from.clone(), chunks, end };
-            if !inflow.lock().await.add(page, Duration::ZERO).await {
+            let store = async {
+                let is_taken = inflow.lock().await.add(page, Duration::ZERO).await;
+                replica.rows_copied.inc_by(if is_taken { rows } else { 0 });
+                if is_taken
+                    && replica.stream.head().state.placement.live_replicas(shard).count() > 1
+                {
+                    yield_to_clients(backfills, began, bytes).await;
+                }
+                is_taken
+            };
+            let (read, is_taken) = join(read_ahead, store).await;
+            if !is_taken {
                 break;
             }
-            (failures, taken) = (0, Some(from));
-            replica.rows_copied.inc_by(rows);
-            if replica.stream.head().state.placement.live_replicas(shard).count() > 1 {
-                yield_to_clients(backfills, began, bytes).await;
-            }
-            // The margin spares pages of about a slot from being read twice.
-            if bytes <= SLOT_BYTES / 2 {
+            (failures, taken, ahead) = (0, Some(from), read);
+            if is_small {
                 drop(room.split(room.num_permits() - 1));
             }
         }
