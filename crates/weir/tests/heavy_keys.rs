@@ -462,6 +462,43 @@ fn heavy_keys_outlast_a_crash_of_all_workers_with_the_writes_since_their_checkpo
 }
 
 #[test]
+fn the_heavy_keys_of_a_view_catch_up_together_with_the_writes_since_their_checkpoint() {
+    const TOPICS: u64 = 60;
+    const STORIES: u64 = 1500 * TOPICS;
+    const VOTES: u64 = 6000;
+    let (mut cluster, mut client) = start_small(
+        2,
+        &format!(
+            "SET weir.prepare_views = off;
+             CREATE TABLE stories (id int PRIMARY KEY, topic int NOT NULL);
+             CREATE TABLE votes (id int PRIMARY KEY, story int NOT NULL);
+             INSERT INTO stories SELECT n, n % {TOPICS} FROM generate_series(1, {STORIES}) n;
+             INSERT INTO votes SELECT id, id FROM stories;
+             CREATE MATERIALIZED VIEW topic_votes WITH (key = 'topic') AS
+                 SELECT topic, count(*) FROM stories s JOIN votes v ON v.story = s.id GROUP BY topic"
+        ),
+    );
+    let all_count = |cluster: &Cluster, votes: u64| {
+        for topic in 0..TOPICS {
+            let read = format!("SELECT count FROM topic_votes WHERE topic = {topic}");
+            assert_eq!(strict_read(cluster, 0, &read), [[Some((votes / TOPICS).to_string())]]);
+        }
+    };
+    all_count(&cluster, STORIES);
+    wait_for_checkpoints(&cluster, TOPICS);
+    for first in (1..VOTES).step_by(1000) {
+        let votes = format!("SELECT -n, n FROM generate_series({first}, {first} + 999) n");
+        client.batch_execute(&format!("INSERT INTO votes {votes}")).unwrap();
+    }
+    restart_all(&mut cluster);
+    all_count(&cluster, STORIES + VOTES);
+    let [computed, cost] =
+        [COMPUTED, "weir_operator_private_cost_total"].map(|it| total(&cluster, it));
+    println!("{computed} {cost}");
+    assert!(computed == 0 && cost < TOPICS * VOTES, "{computed} computed, and a cost of {cost}");
+}
+
+#[test]
 fn a_heavy_key_that_nobody_reads_stays_ready_while_it_is_written() {
     const VOTES: u64 = 20_000;
     let (cluster, mut client) = start((10, 1), VOTES);

@@ -21,6 +21,8 @@ use crate::operators::Kept;
 /// What a flow is for. It wants the changes to the keys of the cells, or `only` to those with one digest.
 pub struct Mode {
     pub only: Option<Digest>,
+    /// Further digests that it then wants, in order.
+    pub others: Vec<u64>,
     /// The flow's entries after this are not the log's, so nothing can be looked up there.
     pub last_real: Position,
 }
@@ -36,7 +38,7 @@ pub struct Demand<'a> {
 
 impl Mode {
     pub fn new(only: Option<Digest>) -> Mode {
-        Mode { only, last_real: Position(u64::MAX) }
+        Mode { only, others: Vec::new(), last_real: Position(u64::MAX) }
     }
 
     /// Whether it is the follower's.
@@ -49,7 +51,7 @@ impl Kept for Demand<'_> {
     #[inline]
     fn may_have(&self, probe: Probe, digest: Digest, at: Position) -> bool {
         match self.mode.only {
-            Some(only) => only == digest,
+            Some(only) => only == digest || self.mode.others.binary_search(&digest.0).is_ok(),
             None => self.cells.filter.test(probe, digest, at),
         }
     }

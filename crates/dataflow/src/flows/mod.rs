@@ -20,7 +20,7 @@ use weir_log::{Step, Stream};
 use weir_net::Host;
 use weir_types::{Budget, Memory, Position};
 
-pub use self::amend::{amend_head, catch_up};
+pub use self::amend::{CaughtUp, amend_head, catch_up};
 use self::asking::Asking;
 use self::demand::Demand;
 pub use self::demand::Mode;

@@ -33,6 +33,9 @@ pub struct Run<L> {
     /// What the upqueries for its lookups may still cost, once it has had to make one.
     allowance: Option<Arc<AtomicU64>>,
     slices: u32,
+    /// Whether a lookup has failed, and whether one was at a position that is made up, where none can be answered.
+    has_failed_lookup: bool,
+    has_asked_in_vain: bool,
     pub quantum: Quantum,
 }
 
@@ -50,6 +53,8 @@ impl<L: Lookups> Run<L> {
             lease,
             allowance,
             slices,
+            has_failed_lookup: false,
+            has_asked_in_vain: false,
             quantum: Quantum::new(),
         }
     }
@@ -58,6 +63,18 @@ impl<L: Lookups> Run<L> {
     pub fn up_to(mut self, position: Position) -> Self {
         self.mode.last_real = position;
         self
+    }
+
+    /// The same, if it is also for the keys with some other `digests`.
+    pub fn also_for(mut self, digests: impl Iterator<Item = Digest>) -> Self {
+        self.mode.others.extend(digests.map(|it| it.0));
+        self.mode.others.sort_unstable();
+        self
+    }
+
+    /// Whether another run of the same changes might tell more.
+    pub fn was_unlucky(&self) -> bool {
+        self.has_failed_lookup && !self.has_asked_in_vain
     }
 
     /// Does a slice of its work, or waits for an answer. Safe to cancel.
@@ -158,6 +175,7 @@ impl<L: Lookups> Run<L> {
                 | Kind::Extremes(.., at) => &self.flow.steps()[(at.0 - first.position.0) as usize],
             };
             if step.position > self.mode.last_real {
+                self.has_asked_in_vain = true;
                 self.lookups.push(unanswered(questions));
                 continue;
             }
@@ -180,6 +198,8 @@ impl<L: Lookups> Run<L> {
             if let Some(cost @ 1..) = cost {
                 self.flow.bill(question.clone(), cost);
             }
+            self.has_failed_lookup |=
+                matches!(fact, Fact::Unknown) && !matches!(question, Question::Ahead(_));
             self.flow.answer(question, fact);
         }
     }

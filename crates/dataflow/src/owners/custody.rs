@@ -7,15 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::WorkerId;
-use weir_plan::Range;
 
 use super::checkpoint::{self, SavedKey};
 use super::holdings::Holding;
 use super::limits::{
-    CHECKPOINT_INTERVAL, CHURNED_CHECKPOINT_INTERVAL, COMPUTED_AT_ONCE, KEYS_PER_OFFER, OWNERS,
+    CHECKPOINT_INTERVAL, CHURNED_CHECKPOINT_INTERVAL, KEYS_PER_BATCH, KEYS_PER_OFFER, OWNERS,
     PAYING_INTERVAL, POLL,
 };
 use super::messages::{Purpose, Reply, Seek};
@@ -26,7 +24,6 @@ impl Owner {
     /// Looks after the heavy keys, for ever.
     pub async fn keep_custody(self: Arc<Self>, filler: Arc<impl Computes>) {
         let save = async {
-            self.restore_all(&filler).await;
             let is_churned = self.cells.tuning.is_churned;
             loop {
                 sleep(if is_churned { CHURNED_CHECKPOINT_INTERVAL } else { CHECKPOINT_INTERVAL })
@@ -40,7 +37,7 @@ impl Owner {
                 self.holdings.pay_upkeep(&self.cells);
             }
         };
-        tokio::join!(biased; save, pay, self.keep_offering(&filler));
+        tokio::join!(biased; self.restore_all(&filler), save, pay, self.keep_offering(&filler));
     }
 
     async fn keep_offering(self: &Arc<Self>, filler: &Arc<impl Computes>) {
@@ -120,20 +117,10 @@ impl Owner {
     /// Writes the dearest of its keys to disk. It does nothing while those of the last checkpoint are still being restored.
     pub async fn write_checkpoint(&self) {
         let _only_writer = self.writing.lock().await;
-        if !self.restorer.list().await.is_empty() {
+        if !self.saved_keys.list().await.is_empty() {
             return;
         }
-        let (mut keys, mut room) = (Vec::new(), self.max_checkpoint_bytes() / 2);
-        for Holding { range, cost, read_at, .. } in self.holdings.list() {
-            let saved = self.cells.latest_unread(&range).and_then(|(at, prefix, _)| {
-                room = room.checked_sub(
-                    size_of::<SavedKey>() + range.key.heap_size() + prefix.rows.heap_size(),
-                )?;
-                SavedKey::new(range, prefix, &*self.peers.stream.at(at)?, cost, read_at)
-            });
-            keys.extend(saved);
-            tokio::task::yield_now().await;
-        }
+        let keys = self.keys_to_save().await;
         let count = keys.len();
         tracing::trace!(indexes = ?Vec::from_iter(keys.iter().map(|it| it.range.index.0)), "saving");
         let checkpoint = match count {
@@ -141,52 +128,42 @@ impl Owner {
             0 => None,
             _ => Some(self.host.blocking(move || checkpoint::encode(&keys)).await),
         };
-        match checkpoint::replace(&*self.restorer.disk, checkpoint).await {
+        match checkpoint::replace(&*self.saved_keys.disk, checkpoint).await {
             Ok(()) => _ = self.saved.set(count as i64),
             Err(error) => tracing::debug!(%error, "cannot write the checkpoint of heavy keys"),
         }
     }
 
-    /// Gets each key of the checkpoint that this worker still owns: from another worker, from the checkpoint, or by computing it.
-    async fn restore_all(self: &Arc<Self>, filler: &Arc<impl Computes>) {
-        let mut saved = self.restorer.list().await;
-        self.saved.set(saved.len() as i64);
-        if !saved.is_empty() {
-            self.until_cluster_is_back().await;
-        }
-        // A count that rankings need costs less than they do.
-        saved.sort_by_key(|(_, cost, _)| *cost);
-        let restore = |(range, _, read_at)| Box::pin(self.restore(filler, range, read_at));
-        stream::iter(saved).for_each_concurrent(COMPUTED_AT_ONCE, restore).await;
-        self.restorer.finish().await;
-    }
-
-    async fn restore(self: &Arc<Self>, filler: &Arc<impl Computes>, range: Range, read_at: i64) {
-        loop {
-            let step = self.cells.reached();
-            if !self.directory.can_own(&range, &step) {
-                return;
+    /// The dearest keys that a checkpoint has room for. Those of one shape are read together, so that they mostly share a position.
+    async fn keys_to_save(&self) -> Vec<SavedKey> {
+        let (mut shapes, mut room) =
+            (BTreeMap::<_, Vec<_>>::new(), self.max_checkpoint_bytes() / 2);
+        for holding in self.holdings.list() {
+            let range = &holding.range;
+            let left = self.cells.latest_unread(range).and_then(|(_, prefix, _)| {
+                room.checked_sub(
+                    size_of::<SavedKey>() + range.key.heap_size() + prefix.rows.heap_size(),
+                )
+            });
+            if let Some((left, id)) = left.zip(CellId::of(range)) {
+                room = left;
+                shapes.entry(id.shape()).or_default().push(holding);
             }
-            let placement = &step.state.placement;
-            let owners = self.directory.owners_of(&range, &step, placement);
-            let purpose = match owners.iter().position(|&it| Some(it) == self.peers.me(placement)) {
-                Some(0) => Purpose::Read,
-                Some(1..OWNERS) => Purpose::BackUp,
-                // A worker that has restarted may be called down for a moment. It would lose its whole checkpoint.
-                _ if self.peers.me(placement).is_some_and(|me| !placement.is_up(me)) => {
-                    sleep(POLL).await;
-                    continue;
-                }
-                _ => return,
+            tokio::task::yield_now().await;
+        }
+        let mut keys = Vec::new();
+        for some in shapes.values().flat_map(|all| all.chunks(KEYS_PER_BATCH)) {
+            let read = |it: &Holding| {
+                let (at, prefix, _) = self.cells.latest_unread(&it.range)?;
+                Some((prefix, self.peers.stream.at(at)?))
             };
-            let (at, least_rows, read_at) = (step.position, range.rows / 2 + 1, Some(read_at));
-            let seek = Seek { range: range.clone(), at, least_rows, purpose, asker: None, read_at };
-            let reply = self.clone().answer(filler.clone(), seek).await;
-            if !matches!(reply, Reply::Working) {
-                let (index, is_lost) = (range.index.0, matches!(reply, Reply::Absent));
-                tracing::trace!(index, is_lost, "restoring a heavy key has ended");
-                return;
+            let heads = Vec::from_iter(some.iter().map(read));
+            for (Holding { range, cost, read_at, .. }, head) in some.iter().zip(heads) {
+                let Some((prefix, step)) = head else { continue };
+                keys.extend(SavedKey::new(range.clone(), prefix, &step, *cost, *read_at));
+                tokio::task::yield_now().await;
             }
         }
+        keys
     }
 }

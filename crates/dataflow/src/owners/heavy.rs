@@ -18,10 +18,11 @@ use weir_plan::Range;
 use weir_types::{Position, Result};
 
 use super::Owners;
+use super::flights::Audience;
 use super::limits::{LAG_PATIENCE, OWNERS, POLL};
 use super::messages::{Head, Purpose, Reply, Seek};
 use super::moving::move_head;
-use super::owner::{Audience, Computes};
+use super::owner::Computes;
 use crate::asker::{Asker, Had};
 use crate::cells::{Backlog, Fetch, Version};
 use crate::flows::{Effort, Replayer};

@@ -16,6 +16,8 @@ pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 pub const CHURNED_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);
 pub const MAX_CHECKPOINT_BYTES: usize = 32 << 20;
 pub const KEYS_PER_OFFER: usize = 64;
+/// So many keys of one shape are read for a checkpoint without a pause.
+pub const KEYS_PER_BATCH: usize = 128;
 /// How long a worker that has started waits for the others, before it restores its checkpoint without them, and how often it tries.
 pub const PEERS_PATIENCE: Duration = Duration::from_secs(5);
 pub const RESTORE_ATTEMPTS: u32 = 4;

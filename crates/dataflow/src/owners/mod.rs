@@ -2,7 +2,7 @@
 //!
 //! A worker computes a cheap key itself. For one that takes several lookups it asks the key's [owner](directory), at [exactly](exact) its
 //! own position. One that passes [`MAX_LIGHT_COST`](crate::limits::MAX_LIGHT_COST) is [*heavy*](heavy), and has two owners. The first
-//! that answers computes it in one [flight](owner), which can outlive its askers, and with the help of all workers if it is
+//! that answers computes it in one [flight](flights), which can outlive its askers, and with the help of all workers if it is
 //! long. Both then [hold](holdings) it, and write it to a [checkpoint]. Any other worker keeps a copy only while that pays.
 //!
 //! A head always travels with the position at which it is true, and whoever gets it takes it to the position that it
@@ -10,9 +10,11 @@
 //! costs time and nothing else: in the end the asker computes the key itself.
 
 mod checkpoint;
+mod copying;
 mod custody;
 mod directory;
 mod exact;
+mod flights;
 mod heavy;
 mod holdings;
 mod limits;
@@ -20,6 +22,7 @@ mod messages;
 mod moving;
 mod owner;
 mod restore;
+mod saved;
 
 use std::sync::Arc;
 
@@ -32,10 +35,11 @@ use weir_types::Memory;
 
 pub use self::directory::Directory;
 use self::exact::ExactFetches;
+use self::flights::Flights;
 pub use self::limits::{CALL_PATIENCE, LEAST_MEDIUM_COST};
 pub use self::messages::{FORMAT, GetKeys, Head, Purpose, Reply, Seek};
+use self::owner::Owner;
 pub use self::owner::{Computes, Parts};
-use self::owner::{Flights, Owner};
 use crate::admission::Admission;
 use crate::cells::Cells;
 use crate::peers::Peers;

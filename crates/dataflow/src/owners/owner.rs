@@ -1,43 +1,33 @@
-//! An owner's side of heavy keys: gives the heads that it has, and gets each that it lacks in one *flight*, whoever else asks.
-//!
-//! A flight is a task of its own, so a few can go on when their askers have given up. It first looks for a copy, at the other
-//! replicas and in this worker's checkpoint. So a worker that is new or has restarted computes nothing that another still has.
-//! A flight waits only for those that are computing, and those wait only for the keys beneath theirs.
+//! An owner's side of heavy keys: gives the heads that it has, and gets each that it lacks in one [flight](super::flights), whoever else asks.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{BoxFuture, join_all};
-use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, timeout};
 use weir_cluster::{ClusterState, WorkerId};
 use weir_log::{LogDisk, Step};
 use weir_net::{CallError, Host};
 use weir_plan::{Prefix, Range};
 use weir_store::Shards;
-use weir_types::{Budget, HashMap, IndexId, Lease, Memory, Result};
+use weir_types::Result;
 
 use super::directory::Directory;
+use super::flights::Flights;
 use super::holdings::Holdings;
 use super::limits::{
-    ASKER_PATIENCE, CALL_PATIENCE, COMPUTED_AT_ONCE, CROWDED_ATTEMPTS, CROWDED_PAUSE, FLIGHT_BYTES,
-    FULL_HEAD_BYTES, MAX_CHECKPOINT_BYTES, MAX_FLIGHTS, MAX_UNASKED_FLIGHTS, OPERATOR_PATIENCE,
-    PEERS_PATIENCE, POLL, RESTORE_ATTEMPTS,
+    CALL_PATIENCE, FULL_HEAD_BYTES, MAX_CHECKPOINT_BYTES, OPERATOR_PATIENCE, POLL,
 };
 use super::messages::{FORMAT, GetKeys, Head, Purpose, Reply, Seek};
-use super::moving::move_head;
-use super::restore::Restorer;
+use super::saved::SavedKeys;
 use crate::admission::Admission;
-use crate::asker::Asker;
 use crate::cells::{CellId, Cells};
 use crate::flows::Lookups;
 use crate::peers::Peers;
-use crate::tasks::{BlockingPool, Semaphores};
+use crate::tasks::BlockingPool;
 use crate::upquery::{Outcome, Upqueries};
 
 /// Computes heavy keys. Upqueries read through the filler, which asks for heavy keys itself, so it is given as a parameter.
@@ -68,88 +58,26 @@ pub struct Parts {
 
 /// One worker, as an owner of heavy keys.
 pub struct Owner {
-    flights: Flights,
+    pub(super) flights: Flights,
     pub(super) holdings: Holdings,
-    pub(super) restorer: Restorer,
+    pub(super) saved_keys: SavedKeys,
     /// Held while a checkpoint is written.
     pub(super) writing: tokio::sync::Mutex<()>,
-    started_at: Instant,
-    is_cluster_back: OnceCell<()>,
+    pub(super) started_at: Instant,
+    pub(super) is_cluster_back: OnceCell<()>,
     pub(super) host: Host,
     pub(super) cells: Arc<Cells>,
-    admission: Arc<Admission>,
+    pub(super) admission: Arc<Admission>,
     pub(super) directory: Arc<Directory>,
     pub(super) peers: Peers,
-    shards: Shards,
+    pub(super) shards: Shards,
     /// For the costly rows of heavy keys.
-    blocking: Arc<BlockingPool>,
+    pub(super) blocking: Arc<BlockingPool>,
     computed: Counter,
     copied: Counter,
     backed_up: Counter,
-    restored: Counter,
+    pub(super) restored: Counter,
     pub(super) saved: Gauge,
-}
-
-pub struct Flights {
-    budget: Budget,
-    by_key: Mutex<HashMap<CellId, Arc<Flight>>>,
-    /// Each length of key of each index has its own turns, so a cold ranking does not hold up the counts that it waits for.
-    /// Nor do computations for one reader hold up those that all share.
-    turns: Semaphores<(IndexId, usize, Audience)>,
-    /// The places of those that nobody asks for any more.
-    unasked: Semaphore,
-}
-
-/// Whom a key is computed for.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Audience {
-    Cluster,
-    OneReader,
-}
-
-struct Flight {
-    /// How many rows it is for.
-    rows: usize,
-    /// Whether it has given up looking for a copy.
-    is_computing: AtomicBool,
-    /// Whether anybody has asked for it since that was last looked at.
-    is_asked: AtomicBool,
-    outcome: watch::Sender<Option<Reply>>,
-    _lease: Lease,
-}
-
-impl Flight {
-    async fn outcome(&self) -> Reply {
-        self.is_asked.store(true, Relaxed);
-        let mut outcome = self.outcome.subscribe();
-        let landed = outcome.wait_for(Option::is_some).await.expect("it has the sender");
-        landed.clone().expect("it has landed")
-    }
-
-    /// Ends when nobody asks for it, and its view `is_dropped` or other such flights have all the `places`.
-    async fn unwanted(&self, places: &Semaphore, is_dropped: impl Fn() -> bool) {
-        let mut place = None;
-        loop {
-            sleep(ASKER_PATIENCE).await;
-            if self.is_asked.swap(false, Relaxed) {
-                place = None;
-            } else if is_dropped() {
-                return;
-            } else if place.is_none() {
-                let Ok(free) = places.try_acquire() else { return };
-                place = Some(free);
-            }
-        }
-    }
-}
-
-impl Flights {
-    /// None yet. They may take so many `bytes` of a `pool`.
-    pub fn within(pool: &Memory, bytes: usize) -> Flights {
-        let (by_key, turns) = Default::default();
-        let unasked = Semaphore::new(MAX_UNASKED_FLIGHTS);
-        Flights { budget: pool.assured_budget(bytes, bytes / 8), by_key, turns, unasked }
-    }
 }
 
 impl Owner {
@@ -158,7 +86,7 @@ impl Owner {
         let holdings = Holdings::new(parts.shards.cores(), parts.cache_bytes);
         let max_bytes = holdings.max_bytes.min(MAX_CHECKPOINT_BYTES);
         Owner {
-            restorer: Restorer::new(parts.disk.clone(), max_bytes, &flights.budget),
+            saved_keys: SavedKeys::new(parts.disk.clone(), max_bytes, &flights.budget),
             holdings,
             writing: tokio::sync::Mutex::default(),
             started_at: Instant::now(),
@@ -255,13 +183,8 @@ impl Owner {
         })
     }
 
-    /// Whether the key of `range` is in the checkpoint that this worker has started with, and is still restoring.
-    async fn is_saved(&self, range: &Range) -> bool {
-        self.restorer.has(&CellId::of(range).expect("it can be kept")).await
-    }
-
     /// Notes that this worker has a key with this `cost` for the cluster, unless that is too little to matter.
-    fn hold(&self, seek: &Seek, cost: u64) {
+    pub(super) fn hold(&self, seek: &Seek, cost: u64) {
         self.directory.note_cost(&seek.range, cost);
         if self.cells.tuning.is_worth_two_owners(cost)
             && !matches!(seek.purpose, Purpose::Copy | Purpose::Restore)
@@ -290,10 +213,7 @@ impl Owner {
                 }
                 Purpose::Read | Purpose::BackUp => self.flight(filler, &id, seek),
                 Purpose::Exact => None,
-                Purpose::Copy | Purpose::Restore => {
-                    let flights = self.flights.by_key.lock();
-                    flights.get(&id).filter(|flight| flight.is_computing.load(Relaxed)).cloned()
-                }
+                Purpose::Copy | Purpose::Restore => self.flights.computing(&id),
             };
             let Some(flight) = flight else { return Reply::Absent };
             match flight.outcome().await {
@@ -342,241 +262,6 @@ impl Owner {
         })
     }
 
-    /// The flight for a key. It is started if there is none, and there is room.
-    fn flight(
-        self: &Arc<Self>,
-        filler: &Arc<impl Computes>,
-        id: &CellId,
-        seek: &Seek,
-    ) -> Option<Arc<Flight>> {
-        let mut flights = self.flights.by_key.lock();
-        if flights.contains_key(id) || flights.len() >= MAX_FLIGHTS {
-            return flights.get(id).cloned();
-        }
-        let _lease = self.flights.budget.charge(FLIGHT_BYTES).ok()?;
-        let (is_computing, is_asked, outcome) = Default::default();
-        let flight =
-            Arc::new(Flight { rows: seek.range.rows, is_computing, is_asked, outcome, _lease });
-        flights.insert(id.clone(), flight.clone());
-        let (owner, id, seek, flown) = (self.clone(), id.clone(), seek.clone(), flight.clone());
-        let filler = filler.clone();
-        let fly = async move {
-            let is_dropped = || !owner.directory.can_own(&seek.range, &owner.peers.stream.head());
-            let outcome = tokio::select! {
-                biased;
-                outcome = owner.copy_or_compute(&filler,&seek, &flown) => outcome,
-                () = flown.unwanted(&owner.flights.unasked, is_dropped) => None,
-            };
-            owner.flights.by_key.lock().remove(&id);
-            flown.outcome.send_replace(Some(outcome.unwrap_or(Reply::Absent)));
-        };
-        tokio::spawn(self.blocking.movable(None, Box::pin(fly)));
-        Some(flight)
-    }
-
-    async fn copy_or_compute(
-        self: &Arc<Self>,
-        filler: &Arc<impl Computes>,
-        seek: &Seek,
-        flight: &Flight,
-    ) -> Option<Reply> {
-        let copy = match self.copy(filler, seek).await {
-            None => self.restore_one(filler, seek, flight).await,
-            copy => copy,
-        };
-        let reply = match copy {
-            None if seek.purpose == Purpose::Read => {
-                let (index, key, asker) =
-                    (seek.range.index.0, seek.range.key.digest().0, seek.asker);
-                tracing::debug!(index, key, ?asker, "nobody has a heavy key");
-                flight.is_computing.store(true, Relaxed);
-                self.compute_and_keep(filler, seek).await?
-            }
-            copy => Reply::Head(copy?),
-        };
-        reply.head().inspect(|head| self.hold(seek, head.cost));
-        Some(reply)
-    }
-
-    /// Makes a cell of a key that the checkpoint has. Those who look for a copy meanwhile wait for its `flight`.
-    async fn restore_one(
-        &self,
-        filler: &Arc<impl Computes>,
-        seek: &Seek,
-        flight: &Flight,
-    ) -> Option<Head> {
-        let id = CellId::of(&seek.range)?;
-        self.restorer.has(&id).await.then_some(())?;
-        flight.is_computing.store(true, Relaxed);
-        self.until_cluster_is_back().await;
-        // Lookups fail while other workers are still starting.
-        for attempt in 0..RESTORE_ATTEMPTS {
-            sleep(POLL * attempt).await;
-            let Some(hole) = self.admission.open_ahead(&seek.range) else { break };
-            let step = self.cells.reach(hole.start()).await;
-            let (_pin, Some(key)) =
-                (self.cells.pin(step.position), self.restorer.usable(&id, &step).await)
-            else {
-                break;
-            };
-            let restoring = Box::pin(self.restorer.restore(filler, key, &step));
-            let Some(head) = self.shards.keep_during(step.position, restoring).await else {
-                continue;
-            };
-            if !head.prefix.is_complete && head.prefix.rows.len() < seek.least_rows {
-                break;
-            }
-            hole.fill(&self.cells, head.prefix.clone(), head.at, head.cost);
-            self.restored.inc();
-            return Some(head);
-        }
-        tracing::info!(index = ?id.index, "a heavy key cannot be had from the checkpoint");
-        flight.is_computing.store(false, Relaxed);
-        None
-    }
-
-    /// Waits until this worker has caught up since it started, and for a while until the others are up. Its lookups go to their shards.
-    pub(super) async fn until_cluster_is_back(&self) {
-        let has_all = async || {
-            let step = self.cells.reach_unhurried(self.peers.stream.latest().await.ok()?).await;
-            let placement = &step.state.placement;
-            placement.is_up(self.peers.me(placement)?).then_some(())?;
-            // After a quick restart of all, the log has not noticed that any was away.
-            let is_serving = async |&worker| {
-                let (endpoint, address) = (&self.peers.endpoint, placement.address(worker));
-                step.state.format < FORMAT
-                    || address == endpoint.address()
-                    || endpoint.call(address, GetKeys(Vec::new()), CALL_PATIENCE).await.is_ok()
-            };
-            let up = placement.up_workers();
-            let are_serving = || join_all(Vec::from_iter(up.iter().map(is_serving)));
-            Some(up.len() == placement.workers.len() && !are_serving().await.contains(&false))
-        };
-        let wait = async || {
-            let mut deadline = None;
-            loop {
-                match has_all().await {
-                    Some(true) => return,
-                    Some(false)
-                        if Instant::now()
-                            >= *deadline.get_or_insert(Instant::now() + PEERS_PATIENCE) =>
-                    {
-                        return;
-                    }
-                    _ => sleep(POLL).await,
-                }
-            }
-        };
-        self.is_cluster_back.get_or_init(wait).await;
-    }
-
-    /// Makes a cell of another worker's copy, if one of those that are likely to has or is computing it.
-    async fn copy(self: &Arc<Self>, filler: &Arc<impl Computes>, seek: &Seek) -> Option<Head> {
-        let (range, hole) = (&seek.range, self.admission.open_ahead(&seek.range)?);
-        let step = self.cells.reach(hole.start()).await;
-        let (placement, at) = (&step.state.placement, hole.start());
-        let me = self.directory.can_own(range, &step).then(|| self.peers.me(placement))?;
-        let mut peers = match seek.asker.filter(|_| seek.purpose == Purpose::BackUp) {
-            Some(asker) => BTreeSet::from([asker]),
-            None => self.directory.owners_of(range, &step, placement).into_iter().collect(),
-        };
-        peers.retain(|&peer| Some(peer) != me && placement.is_up(peer));
-        // Two that have saved it must not wait for each other.
-        let may_wait = step.state.format >= FORMAT
-            && seek.purpose == Purpose::Read
-            && !self.is_saved(range).await;
-        let purpose = if may_wait { Purpose::Restore } else { Purpose::Copy };
-        let began = Instant::now();
-        let head = loop {
-            let ask = async |peer| {
-                let seek = Seek { at, purpose, asker: me, ..seek.clone() };
-                let reply = match self.seek_all(filler, peer, &step.state, vec![seek]).await {
-                    Ok(mut replies) => replies.pop().unwrap_or(Reply::Absent),
-                    Err(error) if self.may_yet_answer(peer, &error, began) => {
-                        sleep(POLL / 4).await;
-                        Reply::Working
-                    }
-                    Err(_) => Reply::Absent,
-                };
-                (peer, reply)
-            };
-            let (asked, mut head) = (std::mem::take(&mut peers).into_iter().map(ask), None);
-            for (peer, reply) in join_all(Vec::from_iter(asked)).await {
-                match reply {
-                    Reply::Head(it) | Reply::Computed(it) => {
-                        head = head
-                            .filter(|other: &Head| other.prefix.rows.len() > it.prefix.rows.len())
-                            .or(Some(it))
-                    }
-                    Reply::Working => _ = peers.insert(peer),
-                    _ => {}
-                }
-            }
-            if head.is_some() || peers.is_empty() {
-                break head?;
-            }
-        };
-        let head = match head.at < at {
-            true => Head {
-                prefix: move_head(filler, &self.shards, range, &head, at, None, Asker::Snapshot)
-                    .await?,
-                at,
-                ..head
-            },
-            false => head,
-        };
-        hole.fill(&self.cells, head.prefix.clone(), head.at, head.cost);
-        Some(head)
-    }
-
-    /// Whether a `peer` that has been asked for a copy since it `began`, and has given this `error`, is just busy or starting as this
-    /// worker is. To compute a key that it has would only make both busier.
-    fn may_yet_answer(&self, peer: WorkerId, error: &CallError, began: Instant) -> bool {
-        (matches!(error, CallError::TimedOut) || self.started_at.elapsed() < PEERS_PATIENCE)
-            && began.elapsed() < PEERS_PATIENCE
-            && self.peers.stream.head().state.placement.is_up(peer)
-    }
-
-    /// Waits until few enough keys like that of `range` are being computed here.
-    pub async fn turn_to_compute(&self, range: &Range, audience: Audience) -> OwnedSemaphorePermit {
-        // The owners of a window lead all its computations, and all workers help with those.
-        let catalog = &self.cells.reached().state.catalog.clone();
-        let is_windowed =
-            catalog.index(range.index).is_some_and(|it| catalog.is_windowed(it.table));
-        let count = COMPUTED_AT_ONCE * if is_windowed { self.shards.cores() } else { 1 };
-        let kind = (range.index, range.key.columns().count(), audience);
-        self.flights.turns.acquire(kind, count).await
-    }
-
-    /// Computes a key in its turn, and makes a cell of it.
-    async fn compute_and_keep(
-        self: &Arc<Self>,
-        filler: &Arc<impl Computes>,
-        seek: &Seek,
-    ) -> Option<Reply> {
-        let range = &seek.range;
-        let _turn = self.turn_to_compute(range, Audience::Cluster).await;
-        if let Some(head) = self.head_of(range, seek.least_rows) {
-            return Some(Reply::Head(head));
-        }
-        let hole = self.admission.open_ahead(range)?;
-        let mut attempts = 1..CROWDED_ATTEMPTS;
-        let head = loop {
-            let step = self.cells.reach(hole.start()).await;
-            let _pin =
-                self.directory.can_own(range, &step).then(|| self.cells.pin(step.position))?;
-            match self.compute_here(filler, &step, range).await {
-                // If it gave up, each of its askers would compute the key.
-                Err(error) if error.is_crowded_out() && attempts.next().is_some() => {}
-                head => break head.ok()?,
-            }
-            sleep(CROWDED_PAUSE).await;
-        };
-        let Some(head) = head else { return Some(Reply::Failed) };
-        hole.fill(&self.cells, head.prefix.clone(), head.at, head.cost);
-        Some(Reply::Computed(head))
-    }
-
     /// Computes a key at `step` on this worker, whatever it costs, unless an expression fails for it.
     pub async fn compute_here(
         &self,
@@ -592,22 +277,5 @@ impl Owner {
         let key = range.key.digest().0;
         tracing::debug!(table, index, key, cost, ?took, "a heavy key has been computed");
         Ok(outcome.map(|(prefix, cost)| Head { prefix, at: step.position, cost }))
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn only_a_few_flights_go_on_without_askers() {
-    let (budget, places) = (Budget::new(0), Semaphore::new(1));
-    let [asked, first, second] = [(); 3].map(|()| {
-        let (rows, is_computing, is_asked, outcome) = Default::default();
-        Flight { rows, is_computing, is_asked, outcome, _lease: budget.lease() }
-    });
-    let is_given_up = async |it: &Flight| {
-        timeout(10 * ASKER_PATIENCE, it.unwanted(&places, || false)).await.is_ok()
-    };
-    let ask = async { while timeout(POLL, asked.outcome()).await.is_err() {} };
-    tokio::select! {
-        given_up = join_all([&asked, &first, &second].map(is_given_up)) => assert_eq!(given_up, [false, false, true]),
-        () = ask => unreachable!("it never lands"),
     }
 }

@@ -1,132 +1,173 @@
-//! Takes the keys of the [checkpoint](super::checkpoint) that a worker has started with to the present.
+//! Makes cells of the keys that a worker had [saved](super::saved) before it started.
+//!
+//! The longer a key waits, the more writes it must catch up with. So all are copied or restored before any is computed.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
-use tokio::sync::OnceCell;
-use weir_log::{LogDisk, Step, Stream};
-use weir_plan::{Changes, Range};
-use weir_types::{Budget, HashMap, Lease, Position};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep};
+use weir_plan::Range;
 
-use super::checkpoint::{self, SavedKey};
-use super::messages::Head;
+use super::checkpoint::SavedKey;
+use super::flights::Flight;
+use super::limits::{
+    CALL_PATIENCE, COMPUTED_AT_ONCE, OWNERS, PEERS_PATIENCE, POLL, RESTORE_ATTEMPTS,
+};
+use super::messages::{FORMAT, GetKeys, Head, Purpose, Reply, Seek};
+use super::owner::{Computes, Owner};
 use crate::cells::CellId;
-use crate::flows::{Effort, Lookups, catch_up};
 
-pub struct Restorer {
-    pub disk: Arc<dyn LogDisk>,
-    max_bytes: usize,
-    /// Read when it is first needed. A key leaves it when it is no longer of use.
-    saved: OnceCell<Mutex<HashMap<CellId, SavedKey>>>,
-    history: tokio::sync::Mutex<History>,
-}
-
-/// The changes of consecutive entries, which all the keys share.
-struct History {
-    after: Position,
-    entries: Vec<Changes>,
-    lease: Lease,
-}
-
-impl History {
-    /// The changes after one position and up to `step`, unless the log has let go of some, or they do not fit.
-    async fn between(
-        &mut self,
-        from: Position,
-        step: &Step,
-        stream: &Stream,
-    ) -> Option<&[Changes]> {
-        if self.entries.is_empty() || from < self.after {
-            self.clear(from);
+impl Owner {
+    /// Gets each key of the checkpoint that this worker still owns: from another worker, from the checkpoint, or by computing it.
+    pub(super) async fn restore_all(self: &Arc<Self>, filler: &Arc<impl Computes>) {
+        let mut saved = self.saved_keys.list().await;
+        self.saved.set(saved.len() as i64);
+        if !saved.is_empty() {
+            self.until_cluster_is_back().await;
         }
-        loop {
-            let last = Position(self.after.0 + self.entries.len() as u64);
-            if last >= step.position {
-                return self.entries.get(
-                    (from.0 - self.after.0) as usize..(step.position.0 - self.after.0) as usize,
-                );
+        // A count that rankings need costs less than they do.
+        saved.sort_by_key(|(_, cost, _)| *cost);
+        for may_compute in [false, true] {
+            let restore =
+                |(range, _, read_at)| Box::pin(self.restore(filler, range, read_at, may_compute));
+            stream::iter(saved.clone()).for_each_concurrent(COMPUTED_AT_ONCE, restore).await;
+            self.saved_keys.finish().await;
+        }
+    }
+
+    async fn restore(
+        self: &Arc<Self>,
+        filler: &Arc<impl Computes>,
+        range: Range,
+        read_at: i64,
+        may_compute: bool,
+    ) {
+        let least_rows = range.rows / 2 + 1;
+        while !may_compute || self.head_of(&range, least_rows).is_none() {
+            let step = self.cells.reached();
+            if !self.directory.can_own(&range, &step) {
+                return;
             }
-            let more = stream.changes_after(last).await?;
-            self.lease.grow(more.iter().map(|it| size_of::<Changes>() + it.size()).sum()).ok()?;
-            self.entries.extend(more);
+            let placement = &step.state.placement;
+            let owners = self.directory.owners_of(&range, &step, placement);
+            let purpose = match owners.iter().position(|&it| Some(it) == self.peers.me(placement)) {
+                Some(0) if may_compute => Purpose::Read,
+                Some(0..OWNERS) if !may_compute => Purpose::BackUp,
+                // A worker that has restarted may be called down for a moment. It would lose its whole checkpoint.
+                _ if self.peers.me(placement).is_some_and(|me| !placement.is_up(me)) => {
+                    sleep(POLL).await;
+                    continue;
+                }
+                _ => return,
+            };
+            let (at, read_at) = (step.position, Some(read_at));
+            let seek = Seek { range: range.clone(), at, least_rows, purpose, asker: None, read_at };
+            let reply = self.clone().answer(filler.clone(), seek).await;
+            if !matches!(reply, Reply::Working) {
+                let (index, is_lost) = (range.index.0, matches!(reply, Reply::Absent));
+                tracing::trace!(index, is_lost, may_compute, "restoring a heavy key has ended");
+                return;
+            }
         }
     }
 
-    fn clear(&mut self, after: Position) {
-        (self.after, self.entries) = (after, Vec::new());
-        self.lease.resize(0).expect("a lease can always shrink");
-    }
-}
-
-impl Restorer {
-    /// For a checkpoint of at most so many bytes. The entries since are held on `budget`.
-    pub fn new(disk: Arc<dyn LogDisk>, max_bytes: usize, budget: &Budget) -> Restorer {
-        let history = History { after: Position(0), entries: Vec::new(), lease: budget.lease() };
-        Restorer { disk, max_bytes, saved: OnceCell::new(), history: history.into() }
+    /// Whether the key of `range` is in the checkpoint that this worker has started with, and is still restoring.
+    pub(super) async fn is_saved(&self, range: &Range) -> bool {
+        self.saved_keys.batch_of(&CellId::of(range).expect("it can be kept")).await.is_some()
     }
 
-    async fn saved(&self) -> &Mutex<HashMap<CellId, SavedKey>> {
-        let read = async || {
-            let keys = checkpoint::read(&*self.disk, self.max_bytes).await;
-            let keys = keys.inspect_err(
-                |error| tracing::warn!(%error, "cannot read the checkpoint of heavy keys"),
-            );
-            Mutex::new(
-                keys.into_iter()
-                    .flatten()
-                    .filter_map(|it| Some((CellId::of(&it.range)?, it)))
-                    .collect(),
-            )
-        };
-        self.saved.get_or_init(read).await
-    }
-
-    /// The keys that are left, each with its cost and when it was last read.
-    pub async fn list(&self) -> Vec<(Range, u64, i64)> {
-        self.saved()
-            .await
-            .lock()
-            .values()
-            .map(|it| (it.range.clone(), it.cost, it.read_at))
-            .collect()
-    }
-
-    pub async fn has(&self, id: &CellId) -> bool {
-        self.saved().await.lock().contains_key(id)
-    }
-
-    /// Lets go of all.
-    pub async fn finish(&self) {
-        *self.saved().await.lock() = HashMap::default();
-        self.history.lock().await.clear(Position(0));
-    }
-
-    /// A saved key, if the log's entries lead from it to `step`.
-    pub async fn usable(&self, id: &CellId, step: &Step) -> Option<SavedKey> {
-        self.saved().await.lock().get(id).filter(|key| key.leads_to(step)).cloned()
-    }
-
-    /// Such a `key` as it is at `step`, if that can be told for less than computing it has cost.
-    pub async fn restore(
+    /// Makes a cell of a key that the checkpoint has. Those who look for a copy meanwhile wait for its `flight`.
+    pub(super) async fn restore_one(
         &self,
-        source: &Arc<impl Lookups>,
-        key: SavedKey,
-        step: &Arc<Step>,
+        filler: &Arc<impl Computes>,
+        seek: &Seek,
+        flight: &Flight,
     ) -> Option<Head> {
-        let catalog = &step.state.catalog;
-        let beneath = catalog.beneath(catalog.index(key.range.index)?.table);
-        let mut history = self.history.lock().await;
-        let mut undoing = Vec::new();
-        let entries = history.between(key.stamp.position, step, &source.flows().stream).await?;
-        for changes in entries {
-            undoing.extend(changes.iter().filter(|change| beneath.contains(&change.table)));
-            tokio::task::consume_budget().await;
+        let batch = self.saved_keys.batch_of(&CellId::of(&seek.range)?).await?;
+        flight.is_computing.store(true, Relaxed);
+        self.until_cluster_is_back().await;
+        batch.is_done.get_or_init(|| Box::pin(self.restore_batch(filler, &batch.keys))).await;
+        let head = self.head_of(&seek.range, seek.least_rows);
+        flight.is_computing.store(head.is_some(), Relaxed);
+        head
+    }
+
+    /// Makes cells of those `keys` of one batch that have none.
+    async fn restore_batch(&self, filler: &Arc<impl Computes>, keys: &[SavedKey]) {
+        let is_missing =
+            |key: &&SavedKey| self.head_of(&key.range, key.range.rows / 2 + 1).is_none();
+        let mut missing = Vec::from_iter(keys);
+        // Lookups fail while other workers are still starting.
+        for attempt in 0..RESTORE_ATTEMPTS {
+            sleep(POLL * attempt).await;
+            let (mut wanted, mut holes) = (Vec::new(), Vec::new());
+            for key in missing.iter().copied().filter(is_missing) {
+                if let Some(hole) = self.admission.open_ahead(&key.range) {
+                    wanted.push(key);
+                    holes.push(Some(hole));
+                }
+            }
+            let Some(start) = holes.iter().flatten().map(|it| it.start()).max() else { return };
+            let step = self.cells.reach(start).await;
+            let _pin = self.cells.pin(step.position);
+            let catching_up = Box::pin(self.saved_keys.catch_up(filler, &wanted, &step));
+            let caught_up = self.shards.keep_during(step.position, catching_up).await;
+            for (nth, prefix) in caught_up.prefixes {
+                let (key, hole) = (wanted[nth], holes[nth].take().expect("each comes once"));
+                hole.fill(&self.cells, prefix, step.position, key.cost);
+                if !is_missing(&key) {
+                    self.directory.note_cost(&key.range, key.cost);
+                    self.holdings.add(&key.range, key.cost, key.read_at);
+                    self.restored.inc();
+                }
+                tokio::task::yield_now().await;
+            }
+            missing =
+                wanted.into_iter().zip(holes).filter_map(|(key, it)| it.map(|_| key)).collect();
+            if missing.is_empty() || !caught_up.is_worth_retrying {
+                break;
+            }
         }
-        drop(history);
-        let allowance = Effort::for_heavy_key(key.cost).cost;
-        let prefix =
-            catch_up(source, step, (&key.range, key.prefix), (undoing, key.time), allowance)
-                .await?;
-        Some(Head { prefix, at: step.position, cost: key.cost })
+        if let Some(first) = missing.first() {
+            let (index, keys) = (first.range.index.0, missing.len());
+            tracing::info!(index, keys, "heavy keys cannot be had from the checkpoint");
+        }
+    }
+
+    /// Waits until this worker has caught up since it started, and for a while until the others are up. Its lookups go to their shards.
+    async fn until_cluster_is_back(&self) {
+        let has_all = async || {
+            let step = self.cells.reach_unhurried(self.peers.stream.latest().await.ok()?).await;
+            let placement = &step.state.placement;
+            placement.is_up(self.peers.me(placement)?).then_some(())?;
+            // After a quick restart of all, the log has not noticed that any was away.
+            let is_serving = async |&worker| {
+                let (endpoint, address) = (&self.peers.endpoint, placement.address(worker));
+                step.state.format < FORMAT
+                    || address == endpoint.address()
+                    || endpoint.call(address, GetKeys(Vec::new()), CALL_PATIENCE).await.is_ok()
+            };
+            let up = placement.up_workers();
+            let are_serving = || join_all(Vec::from_iter(up.iter().map(is_serving)));
+            Some(up.len() == placement.workers.len() && !are_serving().await.contains(&false))
+        };
+        let wait = async || {
+            let mut deadline = None;
+            loop {
+                match has_all().await {
+                    Some(true) => return,
+                    Some(false)
+                        if Instant::now()
+                            >= *deadline.get_or_insert(Instant::now() + PEERS_PATIENCE) =>
+                    {
+                        return;
+                    }
+                    _ => sleep(POLL).await,
+                }
+            }
+        };
+        self.is_cluster_back.get_or_init(wait).await;
     }
 }
