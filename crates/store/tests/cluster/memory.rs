@@ -163,6 +163,6 @@ fn a_large_shard_has_its_next_page_read_while_the_last_is_stored() {
         lacking(world) == 0
     });
     world.machines[2].thread_delay_ms.store(0, Relaxed);
-    println!("{leads:?} {all:?}");
+    assert_eq!(leads.last().unwrap() - leads.first().unwrap(), 2 * PAGE_ROWS, "{leads:?}");
     world.audit();
 }
