@@ -48,6 +48,7 @@ mod write;
 
 pub use crate::planner::query::{QueryPlan, Wanted};
 pub use chain::Chain;
+pub use cursor::groups::has_one_spelling;
 pub use deferral::Due;
 pub use effects::{LastValues, Recording, SavedValues};
 pub use explain::{Explanation, Vertex, describe_index, describe_stored, diagram};

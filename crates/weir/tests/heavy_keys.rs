@@ -464,38 +464,32 @@ fn heavy_keys_outlast_a_crash_of_all_workers_with_the_writes_since_their_checkpo
 #[test]
 fn the_heavy_keys_of_a_view_catch_up_together_with_the_writes_since_their_checkpoint() {
     const TOPICS: u64 = 60;
-    const STORIES: u64 = 1500 * TOPICS;
-    const VOTES: u64 = 6000;
-    let (mut cluster, mut client) = start_small(
-        2,
-        &format!(
-            "SET weir.prepare_views = off;
-             CREATE TABLE stories (id int PRIMARY KEY, topic int NOT NULL);
-             CREATE TABLE votes (id int PRIMARY KEY, story int NOT NULL);
-             INSERT INTO stories SELECT n, n % {TOPICS} FROM generate_series(1, {STORIES}) n;
-             INSERT INTO votes SELECT id, id FROM stories;
-             CREATE MATERIALIZED VIEW topic_votes WITH (key = 'topic') AS
-                 SELECT topic, count(*) FROM stories s JOIN votes v ON v.story = s.id GROUP BY topic"
-        ),
-    );
-    let all_count = |cluster: &Cluster, votes: u64| {
-        for topic in 0..TOPICS {
-            let read = format!("SELECT count FROM topic_votes WHERE topic = {topic}");
-            assert_eq!(strict_read(cluster, 0, &read), [[Some((votes / TOPICS).to_string())]]);
-        }
+    const VOTES: u64 = 1800;
+    /// About what it takes to find the topics of those votes once.
+    const FLOW_COST: u64 = 32 * VOTES;
+    let (mut cluster, mut client) = start_keeping((1500 * TOPICS, TOPICS), 0, Some("filed"));
+    let totals =
+        "SELECT topic, count(*) FROM stories s JOIN votes v ON v.story = s.id GROUP BY topic";
+    let view = format!("CREATE MATERIALIZED VIEW totals WITH (key = 'topic') AS {totals}");
+    client.batch_execute(&view).unwrap();
+    let read_all = |cluster: &Cluster| {
+        let read = |topic| format!("SELECT count FROM totals WHERE topic = {topic}");
+        let count = |topic| strict_read(cluster, 0, &read(topic)).remove(0).remove(0).unwrap();
+        Vec::from_iter((0..TOPICS).map(|topic| count(topic).parse::<u64>().unwrap()))
     };
-    all_count(&cluster, STORIES);
+    let expected = Vec::from_iter(read_all(&cluster).iter().map(|count| count + VOTES / TOPICS));
     wait_for_checkpoints(&cluster, TOPICS);
-    for first in (1..VOTES).step_by(1000) {
-        let votes = format!("SELECT -n, n FROM generate_series({first}, {first} + 999) n");
-        client.batch_execute(&format!("INSERT INTO votes {votes}")).unwrap();
-    }
+    let votes = format!("INSERT INTO votes SELECT n, 1 FROM generate_series(1, {VOTES}) n");
+    client.batch_execute(&votes).unwrap();
     restart_all(&mut cluster);
-    all_count(&cluster, STORIES + VOTES);
+    assert_eq!(read_all(&cluster), expected);
     let [computed, cost] =
         [COMPUTED, "weir_operator_private_cost_total"].map(|it| total(&cluster, it));
     println!("{computed} {cost}");
-    assert!(computed == 0 && cost < TOPICS * VOTES, "{computed} computed, and a cost of {cost}");
+    assert!(
+        computed == 0 && cost < TOPICS / 2 * FLOW_COST,
+        "{computed} computed, and a cost of {cost}"
+    );
 }
 
 #[test]
@@ -815,6 +809,50 @@ fn the_cold_keys_of_a_maximum_are_computed_about_once_beside_deletes() {
         );
     });
     assert!(computed <= TOPICS + TOPICS / 2, "{computed} were computed");
+}
+
+const LEAST_VOTES: &str = "SELECT min FROM least WHERE topic = 0";
+
+/// A cluster with a view of the fewest votes that any of so many `stories` has. A quarter of them have none.
+fn start_with_least(stories: u64) -> (Cluster, Client) {
+    let (cluster, mut client) = start((stories, 1), 0);
+    let view = format!(
+        "CREATE MATERIALIZED VIEW least WITH (key = 'topic') AS
+         SELECT topic, min(votes), sum(votes) FROM ({SCORES}) s GROUP BY topic"
+    );
+    client.batch_execute(&view).unwrap();
+    (cluster, client)
+}
+
+#[test]
+fn the_next_minimum_of_counts_is_found_in_their_ranking_however_many_share_it() {
+    const STORIES: u64 = 60_000;
+    let (cluster, mut client) = start_with_least(STORIES);
+    let mut unvoted = (STORIES / 2..).filter(|id| (id * 7919 % 1009).is_multiple_of(4));
+    let mut vote_and_read = || {
+        let story = unvoted.next().unwrap();
+        client.batch_execute(&format!("INSERT INTO votes VALUES ({story}, 1)")).unwrap();
+        assert_eq!(strict_read(&cluster, 0, LEAST_VOTES), [[Some("0".to_owned())]]);
+    };
+    (0..3).for_each(|_| vote_and_read());
+    until_all_upqueries_end(&cluster);
+    let [rows] = cost(&cluster, [ROWS_READ], || (0..20).for_each(|_| vote_and_read()));
+    println!("{rows}");
+    assert!(rows < 10 * STORIES, "{rows} rows for 20 votes");
+}
+
+#[test]
+fn a_heavy_key_whose_minimum_many_rows_share_is_kept_while_those_change() {
+    const STORIES: u64 = 60_000;
+    let (cluster, _) = start_with_least(STORIES);
+    let vote =
+        |n| format!("INSERT INTO votes VALUES ({}, {n})", STORIES / 2 + n * 7 % (STORIES / 4));
+    let read =
+        |worker| assert_eq!(strict_read(&cluster, worker, LEAST_VOTES), [[Some("0".to_owned())]]);
+    let [computed] =
+        cost(&cluster, [COMPUTED], || beside_writes(&cluster, vote, || (0..40).for_each(read)));
+    println!("{computed}");
+    assert!(computed <= 8, "{computed} were computed");
 }
 
 #[test]

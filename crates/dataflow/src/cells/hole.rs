@@ -55,6 +55,11 @@ impl Hole {
         cost >= LEAST_SPARED_COST || at < followed.since || followed.holes.has_missed_again(digest)
     }
 
+    /// Whether its key has lately lost a `min` or a `max` by a difference. Its holes are then told the next.
+    pub(crate) fn is_told_extremes(&self) -> bool {
+        self.interest.followed.holes.was_spoiled(self.interest.digest)
+    }
+
     /// Keeps its operator from being evicted for what it costs while a slow computation has saved nothing yet.
     pub(crate) fn awaited(mut self) -> Hole {
         self.awaited = self.interest.followed.operator.as_ref().map(|it| it.awaited.clone());

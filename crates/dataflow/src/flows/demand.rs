@@ -16,7 +16,7 @@ use crate::at_hand::AtHand;
 use crate::cells::{Cell, CellId, Cells};
 use crate::far::{FarKeys, Hop, Links};
 use crate::keys::{Part, Probe, Shape};
-use crate::operators::Kept;
+use crate::operators::{Kept, NextExtreme};
 
 /// What a flow is for. It wants the changes to the keys of the cells, or `only` to those with one digest.
 pub struct Mode {
@@ -97,14 +97,20 @@ impl Kept for Demand<'_> {
         (at <= self.mode.last_real).then(|| self.cells.peek(range, at))?
     }
 
-    /// Without a cell from that far back, the lookup would compute the key once more, and hold up all others. That is
-    /// worth it only for a key like a queue's, which would else lose its extreme in every fill.
-    fn wants_next_extreme(&self, shape: &Shape, key: &Key, at: Position) -> bool {
+    /// Without a cell from that far back, each value that goes takes a lookup. That is worth it only for a key like a queue's, or one
+    /// whose extreme many rows share, which would else lose it in every fill.
+    fn next_extreme(&self, shape: &Shape, key: &Key, at: Position) -> NextExtreme {
         let id = CellId::in_shape(shape, key);
         let goes_back =
             self.cells.cache.section(&id).peek(&id).is_some_and(|it| it.head.lend(at, 0).is_some());
         let followed = || self.cells.live.read().shape(id.shape());
-        goes_back || followed().is_some_and(|it| it.holes.was_spoiled(key.digest()))
+        if goes_back {
+            NextExtreme::ByRow
+        } else if followed().is_some_and(|it| it.holes.was_spoiled(key.digest())) {
+            NextExtreme::WithDifference
+        } else {
+            NextExtreme::Unwanted
+        }
     }
 
     fn prefers_difference(&self, shape: &Shape, key: &Key, gain: i64) -> bool {

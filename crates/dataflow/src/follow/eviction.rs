@@ -57,6 +57,7 @@ impl Evictor {
         shapes: &[Arc<Followed>],
         loss: Option<u64>,
     ) {
+        tracing::debug!(table = operator.table.0, loss, "an operator is evicted");
         shapes.iter().for_each(|it| self.admission.note_shape_dropped(it.shape.id(), loss));
         self.cells.live.write().evict(operator);
         self.operators_evicted.inc();
@@ -65,6 +66,7 @@ impl Evictor {
 
     fn evict(&self, followed: &Arc<Followed>, loss: Option<u64>) {
         if followed.is_live() {
+            tracing::debug!(index = followed.shape.index.0, loss, "a shape is evicted");
             self.admission.note_shape_dropped(followed.shape.id(), loss);
             self.operators_evicted.inc_by(self.cells.live.write().evict_shape(followed).into());
             self.has_dead_cells.notify_one();

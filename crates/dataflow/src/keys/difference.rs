@@ -17,6 +17,8 @@ pub struct Difference {
     /// For each `min` or `max`, by its number, the values that have come or gone, and how often. One that has
     /// done both is not here.
     values: BTreeMap<(usize, Value), i64>,
+    /// The values that some of those aggregates have afterwards, if they have been looked up.
+    pub next_extremes: Vec<(usize, Value)>,
     /// Whether it lacks a row, for which an expression failed.
     pub is_unknown: bool,
 }
@@ -24,7 +26,8 @@ pub struct Difference {
 impl Difference {
     /// No change to the group with `key`, whose `linear` aggregates those are.
     pub fn new(key: Row, linear: &[Aggregate]) -> Difference {
-        Difference { linear: Group::new(key, linear), values: BTreeMap::new(), is_unknown: false }
+        let (values, next_extremes, is_unknown) = Default::default();
+        Difference { linear: Group::new(key, linear), values, next_extremes, is_unknown }
     }
 
     /// The values of the group's key.
@@ -71,6 +74,11 @@ impl Difference {
         !self.values.is_empty() && extremes(groups).any(|it| self.unmatched_loss(it).is_some())
     }
 
+    /// Those values, each with the number of its aggregate.
+    pub fn losses<'a>(&'a self, groups: &'a Groups) -> impl Iterator<Item = (usize, &'a Value)> {
+        extremes(groups).filter_map(|it| Some((it.0, self.unmatched_loss(it)?)))
+    }
+
     /// The best value for an `extreme` among those that it adds, or that it removes if `sign` is negative.
     fn best_of(&self, (nth, extreme): (usize, &Aggregate), sign: i64) -> &Value {
         let values = self.values.iter().filter(|((of, _), n)| *of == nth && n.signum() == sign);
@@ -86,17 +94,22 @@ impl Difference {
     /// The one that undoes it.
     pub fn negated(&self) -> Difference {
         let values = self.values.iter().map(|(value, count)| (value.clone(), -count)).collect();
-        Difference { linear: self.linear.negated(), values, is_unknown: self.is_unknown }
+        let (linear, next_extremes) = (self.linear.negated(), Vec::new());
+        Difference { linear, values, next_extremes, is_unknown: self.is_unknown }
     }
 
     /// About the memory that it takes.
     pub fn size(&self) -> usize {
-        let values = self.values.keys().map(|it| 2 * size_of_val(it) + it.1.heap_size());
+        let values = self
+            .values
+            .keys()
+            .chain(&self.next_extremes)
+            .map(|it| 2 * size_of_val(it) + it.1.heap_size());
         size_of::<Difference>() + self.linear.heap_size() + values.sum::<usize>()
     }
 
     /// What becomes of the group's `old` row, unless that cannot be told. `next` is asked for the value of each
-    /// aggregate whose own has gone.
+    /// aggregate whose own has gone, unless it has that.
     pub fn apply(
         &self,
         groups: &Groups,
@@ -117,7 +130,8 @@ impl Difference {
             if lost.is_some_and(|lost| best(extreme, held, lost) == lost)
                 && !Bug::KeepLostExtreme.is_planted()
             {
-                return next(nth);
+                let known = self.next_extremes.iter().find(|(of, _)| *of == nth);
+                return known.map(|(_, value)| value.clone()).or_else(|| next(nth));
             }
             Some(best(extreme, held, self.best_of((nth, extreme), 1)).clone())
         };

@@ -44,10 +44,9 @@ pub trait Kept {
         None
     }
 
-    /// Whether a key of `shape` that may have lost its `min` or `max` after a position is worth looking up. Otherwise it gets
-    /// the difference, and is evicted if the value really was its extreme.
-    fn wants_next_extreme(&self, _: &Shape, _: &Key, _: Position) -> bool {
-        true
+    /// What is done for a key of `shape` that may have lost its `min` or `max` after a position.
+    fn next_extreme(&self, _: &Shape, _: &Key, _: Position) -> NextExtreme {
+        NextExtreme::ByRow
     }
 
     /// Whether a key of a ranking of counts had better get a difference with this `gain` than have its group looked up.
@@ -142,4 +141,15 @@ pub struct Finished {
 pub struct Allowance {
     pub cost: u64,
     pub bytes: usize,
+}
+
+/// How a key gets its next `min` or `max`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum NextExtreme {
+    /// It gets the difference, and is evicted if the value really was its extreme.
+    Unwanted,
+    /// Its row tells whether the value was, and only then is the next looked up.
+    ByRow,
+    /// It has no row yet. The next is looked up in any case, and goes with the difference.
+    WithDifference,
 }

@@ -7,11 +7,12 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
+use weir_plan::Groups;
 use weir_planted::Bug;
 use weir_types::{Key, Position, Value};
 
 use super::arena::{Region, RowRef, Stop, evaluated, passes};
-use super::boundary::{Fact, Question};
+use super::boundary::{Fact, NextExtreme, Question};
 use super::columns::Sketch;
 use super::nodes::{GroupsPlan, Kind};
 use super::sides::around;
@@ -195,12 +196,63 @@ impl Work<'_> {
                 continue;
             }
             let table = self.graph.nodes.table(number);
+            let lost = difference.losses(&plan.groups).filter(|(nth, _)| unasked.contains(nth));
+            let lost = Vec::from_iter(lost.map(|(nth, value)| (nth, value.clone())));
+            self.ask_after_ties((number, &plan.groups), key, changed, &lost);
             let ask = |&nth| (nth, self.ask(Question::Extreme(table, nth, key.clone(), changed)));
             for (nth, fact) in Vec::from_iter(unasked.iter().map(ask)) {
                 extremes
                     .push((nth, if let Fact::Extreme(value) = fact? { Some(value) } else { None }));
             }
         }
+    }
+
+    /// Asks for a group's extremes after each later change that takes away the same values as are `lost` at the position `changed`.
+    /// Where many rows share an extreme, a round of lookups for each would never catch up.
+    fn ask_after_ties(
+        &mut self,
+        (number, groups): (usize, &Groups),
+        key: &Key,
+        changed: Position,
+        lost: &[(usize, Value)],
+    ) {
+        let table = self.graph.nodes.table(number);
+        let question = |nth, at| Question::Extreme(table, nth, key.clone(), at);
+        let is_asked =
+            |(nth, _): &(usize, _)| self.facts.known.contains_key(&question(*nth, changed));
+        if !are_ranked(groups) || lost.iter().all(is_asked) {
+            return;
+        }
+        let mut questions = Vec::new();
+        for (at, difference) in
+            self.states[number].differences[key].iter().filter(|it| it.0 > changed)
+        {
+            let is_tie = |(nth, value): &(usize, &Value)| {
+                lost.iter().any(|it| (it.0, &it.1) == (*nth, value))
+            };
+            questions.extend(
+                difference.losses(groups).filter(is_tie).map(|(nth, _)| question(nth, *at)),
+            );
+        }
+        questions.into_iter().for_each(|question| _ = self.ask(question));
+    }
+
+    /// A `difference` of the group with `key`, with the next value of each extreme that it may lose `at` its position.
+    fn with_next_extremes(
+        &mut self,
+        (number, groups): (usize, &Groups),
+        (at, key): (Position, &Key),
+        difference: &Difference,
+    ) -> Result<Arc<Difference>, Stop> {
+        let (table, mut whole) = (self.graph.nodes.table(number), difference.clone());
+        let ask = |(nth, _)| (nth, self.ask(Question::Extreme(table, nth, key.clone(), at)));
+        for (nth, fact) in Vec::from_iter(difference.losses(groups).map(ask)) {
+            if let Fact::Extreme(value) = fact? {
+                whole.next_extremes.push((nth, value));
+            }
+        }
+        self.bytes += whole.size();
+        Ok(Arc::new(whole))
     }
 
     /// Patches the cells that have the group with `key`.
@@ -211,7 +263,7 @@ impl Work<'_> {
         key: &Key,
     ) -> Result<(), Stop> {
         let all = &self.states[number].differences[key];
-        let difference = all[all.partition_point(|(changed, _)| *changed < at)].1.clone();
+        let mut difference = all[all.partition_point(|(changed, _)| *changed < at)].1.clone();
         if difference.is_unknown && Bug::KeepKeyThatFailed.is_planted() {
             return Ok(());
         }
@@ -220,20 +272,32 @@ impl Work<'_> {
             unreachable!("it has groups")
         };
         let seeks_extreme = difference.may_lose_extreme(&plan.groups) && !self.kept.is_private();
-        let wants_row = |shape: &Shape| {
+        // Cells come and go meanwhile, so each shape is asked about only once.
+        let (mut by_row, mut lacks_extremes) = (SmallVec::<[_; 2]>::new(), false);
+        for shape in shapes {
             let key = || shape.key_of(difference.key());
-            match shape.ranking() {
+            let wants_row = match shape.ranking() {
                 Some(ranking) => {
                     difference.may_lose_extreme(&plan.groups)
                         || !self.kept.prefers_difference(shape, &key(), ranking.gain(&difference))
                 }
                 None if !shape.takes_differences() => true,
-                None => seeks_extreme && self.kept.wants_next_extreme(shape, &key(), self.start()),
-            }
-        };
-        // Cells come and go meanwhile, so each shape is asked about only once.
-        let by_row = shapes.iter().filter(|shape| wants_row(shape)).map(|shape| shape.id());
-        let by_row = SmallVec::<[_; 2]>::from_iter(by_row);
+                None if !seeks_extreme => false,
+                None => match self.kept.next_extreme(shape, &key(), self.start()) {
+                    NextExtreme::Unwanted => false,
+                    NextExtreme::WithDifference if are_ranked(&plan.groups) => {
+                        lacks_extremes |=
+                            self.tester.admits(self.kept, shape.probe, key().digest());
+                        false
+                    }
+                    NextExtreme::ByRow | NextExtreme::WithDifference => true,
+                },
+            };
+            by_row.extend(wants_row.then(|| shape.id()));
+        }
+        if lacks_extremes && !difference.is_unknown {
+            difference = self.with_next_extremes((number, &plan.groups), (at, key), &difference)?;
+        }
         let needs_row = |shape: &Shape| by_row.contains(&shape.id());
         if !by_row.is_empty() {
             self.output_row(number, (at, key), needs_row)?;
@@ -250,4 +314,10 @@ impl Work<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether an index of the source has each extreme of some `groups` in its head. Otherwise looking one up computes its whole group.
+fn are_ranked(groups: &Groups) -> bool {
+    let mut extremes = groups.aggregates.iter().filter(|it| Groups::is_extreme(it));
+    extremes.all(|it| it.args[0].as_column().is_some())
 }

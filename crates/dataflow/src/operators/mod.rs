@@ -38,7 +38,7 @@ mod visible;
 mod window;
 mod work;
 
-pub use self::boundary::{Allowance, Fact, Finished, Kept, Patches, Question};
+pub use self::boundary::{Allowance, Fact, Finished, Kept, NextExtreme, Patches, Question};
 pub use self::flow::Flow;
 pub use self::graph::{Graph, Output};
 pub use self::nodes::Nodes;

@@ -169,22 +169,32 @@ impl Owner {
         if let Some(head) = self.head_of(range, seek.least_rows) {
             return Some(Reply::Head(head));
         }
-        let hole = self.admission.open_ahead(range)?;
-        let mut attempts = 1..CROWDED_ATTEMPTS;
-        let head = loop {
+        let mut hole = self.admission.open_ahead(range)?;
+        let (mut attempts, mut may_repeat) = (1..CROWDED_ATTEMPTS, !hole.is_told_extremes());
+        loop {
             let step = self.cells.reach(hole.start()).await;
-            let _pin =
+            let pin =
                 self.directory.can_own(range, &step).then(|| self.cells.pin(step.position))?;
-            match self.compute_here(filler, &step, range).await {
+            let head = match self.compute_here(filler, &step, range).await {
                 // If it gave up, each of its askers would compute the key.
-                Err(error) if error.is_crowded_out() && attempts.next().is_some() => {}
-                head => break head.ok()?,
+                Err(error) if error.is_crowded_out() && attempts.next().is_some() => {
+                    sleep(CROWDED_PAUSE).await;
+                    continue;
+                }
+                head => head.ok()?,
+            };
+            drop(pin);
+            let Some(head) = head else { return Some(Reply::Failed) };
+            let followed = hole.interest.followed.clone();
+            hole.fill(&self.cells, head.prefix.clone(), head.at, head.cost);
+            // It has lost its extreme meanwhile. That would befall each later computation that began as this one did.
+            let is_spoiled = followed.holes.was_spoiled(range.key.digest())
+                && self.cells.latest_unread(range).is_none();
+            if !(is_spoiled && std::mem::take(&mut may_repeat)) {
+                return Some(Reply::Computed(head));
             }
-            sleep(CROWDED_PAUSE).await;
-        };
-        let Some(head) = head else { return Some(Reply::Failed) };
-        hole.fill(&self.cells, head.prefix.clone(), head.at, head.cost);
-        Some(Reply::Computed(head))
+            hole = self.admission.open_ahead(range)?;
+        }
     }
 }
 

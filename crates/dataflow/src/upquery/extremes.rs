@@ -4,6 +4,7 @@
 //! is believed only if it proves that no later row is better. The index lacks the groups' filter, so a longer head is tried
 //! next, and stays as a cell. If that fails too, the whole group is computed.
 
+use weir_exec::has_one_spelling;
 use weir_expr::{AggregateFunction, Context};
 use weir_plan::{Derivation, Groups, Prefix, Range, RowOrder};
 use weir_planted::Bug;
@@ -95,9 +96,10 @@ impl Upquerier<'_> {
             if head.is_complete {
                 return Some(best.unwrap_or(Value::Null));
             }
-            // A tie that goes on past the head may have a better spelling there.
-            let has_spellings =
-                source.columns[column].ty.has_spellings() && !planted::has(Bug::CutTieShort);
+            // A tie that goes on past the head may have a better spelling there. A materialization's columns have no types.
+            let has_spellings = source.columns[column].ty.has_spellings()
+                && !has_one_spelling(&last)
+                && !planted::has(Bug::CutTieShort);
             best.filter(|best| is_sorted && !(has_spellings && last.sql_cmp(best).is_eq()))
         };
         Ok(heads.into_iter().zip(&keys).map(proven).collect())

@@ -74,7 +74,8 @@ impl<T> Records<T> {
     }
 }
 
-pub(super) fn has_one_spelling(value: &Value) -> bool {
+/// Whether only the same value is equal to this one.
+pub fn has_one_spelling(value: &Value) -> bool {
     use Value::{Bool, Bytes, Date, Int, Null, Text, Timestamp, Uuid};
     matches!(value, Null | Bool(_) | Int(_) | Text(_) | Bytes(_) | Uuid(_) | Date(_) | Timestamp(_))
 }

@@ -18,7 +18,7 @@ mod distinct;
 mod evaluation;
 mod filter;
 mod frame;
-mod groups;
+pub(crate) mod groups;
 mod hash_join;
 mod input;
 mod join;

@@ -92,6 +92,13 @@ impl Kept for World {
         head.borrow_mut().find(key, at)
     }
 
+    fn next_extreme(&self, _: &Shape, key: &Key, at: Position) -> super::NextExtreme {
+        match key.digest().0.wrapping_add(at.0) % 2 {
+            0 => super::NextExtreme::ByRow,
+            _ => super::NextExtreme::WithDifference,
+        }
+    }
+
     fn upkeep_left(&self, shape: &Shape, key: &Key) -> Option<u64> {
         let is_held =
             self.cells.iter().any(|(of, range, _)| of.probe == shape.probe && range.key == *key);
