@@ -101,10 +101,7 @@ async fn copy(
         slots.acquire_many(FULL_PAGE_SLOTS as u32).await.expect("the semaphore is never closed")
     };
     let mut room = full_room().await;
-    let limits = replica.engine.bulk_limits();
-    let in_flight = backfills.cores().min(limits.threads) * CONCURRENT_COPIES;
-    let full_bytes =
-        (limits.memory_bytes / MEMORY_SHARE / in_flight).clamp(PAGE_BYTES, MAX_PAGE_BYTES);
+    let full_bytes = full_page_bytes(backfills);
     let peers = peers(replica, shard);
     // How many peers in a row have given nothing. Each may be damaged in another place. An index that
     // one lacks is done without, and filled later, only when none of them has given it.
@@ -167,16 +164,7 @@ async fn copy(
             };
             let end = Cursor { resume, lacking, scanned: 0 };
             let page = Page { at, baseline: since, shard, from: from.clone(), chunks, end };
-            let store = async {
-                let is_taken = inflow.lock().await.add(page, Duration::ZERO).await;
-                replica.rows_copied.inc_by(if is_taken { rows } else { 0 });
-                if is_taken
-                    && replica.stream.head().state.placement.live_replicas(shard).count() > 1
-                {
-                    yield_to_clients(backfills, began, bytes).await;
-                }
-                is_taken
-            };
+            let store = store(page, (rows, began), (backfills, inflow));
             let (read, is_taken) = join(read_ahead, store).await;
             if !is_taken {
                 break;
@@ -191,6 +179,29 @@ async fn copy(
             return;
         }
     }
+}
+
+fn full_page_bytes(backfills: &Backfills) -> usize {
+    let limits = backfills.replica().engine.bulk_limits();
+    let in_flight = backfills.cores().min(limits.threads) * CONCURRENT_COPIES;
+    (limits.memory_bytes / MEMORY_SHARE / in_flight).clamp(PAGE_BYTES, MAX_PAGE_BYTES)
+}
+
+/// Gathers a `page` of so many `rows`, whose time `began` then, at the pace of copies. Says whether it was of use.
+async fn store(
+    page: Page,
+    (rows, began): (u64, Instant),
+    (backfills, inflow): (&Backfills, &Mutex<Inflow>),
+) -> bool {
+    let (replica, shard, bytes) = (backfills.replica(), page.shard, page.chunks.bytes());
+    if !inflow.lock().await.add(page, Duration::ZERO).await {
+        return false;
+    }
+    replica.rows_copied.inc_by(rows);
+    if replica.stream.head().state.placement.live_replicas(shard).count() > 1 {
+        yield_to_clients(backfills, began, bytes).await;
+    }
+    true
 }
 
 /// A shard's bucket, since when it has been here, and at which position and from which key to read its next page, if one is wanted.
