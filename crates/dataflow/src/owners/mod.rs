@@ -2,7 +2,7 @@
 //!
 //! A worker computes a cheap key itself. For one that takes several lookups it asks the key's [owner](directory), at [exactly](exact) its
 //! own position. One that passes [`MAX_LIGHT_COST`](crate::limits::MAX_LIGHT_COST) is [*heavy*](heavy), and has two owners. The first
-//! that answers computes it in one [flight](flights), which can outlive its askers, and with the help of all workers if it is
+//! that answers computes it in one [flight](getting), which can outlive its askers, and with the help of all workers if it is
 //! long. Both then [hold](holdings) it, and write it to a [checkpoint]. Any other worker keeps a copy only while that pays.
 //!
 //! A head always travels with the position at which it is true, and whoever gets it takes it to the position that it
@@ -15,6 +15,7 @@ mod custody;
 mod directory;
 mod exact;
 mod flights;
+mod getting;
 mod heavy;
 mod holdings;
 mod limits;
