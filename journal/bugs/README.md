@@ -5,15 +5,15 @@ The [known issues](../../docs/known-issues.md) list those that users can still m
 
 | Component | Bugs | Open or partly fixed |
 |---|--:|--:|
-| [The log and its voters](#the-log-and-its-voters) | 37 | 0 |
+| [The log and its voters](#the-log-and-its-voters) | 37 | 1 |
 | [Workers, placement and the network](#workers-placement-and-the-network) | 24 | 1 |
-| [The store and its disks](#the-store-and-its-disks) | 48 | 1 |
+| [The store and its disks](#the-store-and-its-disks) | 48 | 2 |
 | [Views and caches](#views-and-caches) | 33 | 1 |
-| [SQL: planning, expressions and types](#sql-planning-expressions-and-types) | 66 | 0 |
-| [Transactions, locks and sequences](#transactions-locks-and-sequences) | 74 | 1 |
-| [Migrations and large writes](#migrations-and-large-writes) | 111 | 5 |
+| [SQL: planning, expressions and types](#sql-planning-expressions-and-types) | 66 | 1 |
+| [Transactions, locks and sequences](#transactions-locks-and-sequences) | 74 | 3 |
+| [Migrations and large writes](#migrations-and-large-writes) | 111 | 6 |
 | [Sessions and the client protocol](#sessions-and-the-client-protocol) | 44 | 0 |
-| [Memory](#memory) | 44 | 2 |
+| [Memory](#memory) | 44 | 4 |
 | [Roles and security](#roles-and-security) | 31 | 0 |
 | [Backups and dumps](#backups-and-dumps) | 33 | 2 |
 | [`weir migrate`](#weir-migrate) | 10 | 0 |
@@ -39,7 +39,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [5.5](5.5-slow-disk-no-election.md): One voter's slow fsync prevented any election
 - [5.6](5.6-deaf-leader.md): A leader that could not be reached went on leading
 - [5.7](5.7-leader-without-a-majority.md): A leader without a majority kept the majority from electing
-- [5.9](5.9-full-log-never-cut.md): Voters whose disks were full could never cut their log
+- [5.9](5.9-full-log-never-cut.md) (**partly fixed**): Voters whose disks were full could never cut their log
 - [5.13](5.13-hung-leader.md): A leader with a hung disk was "healthy", and outgrew `--memory`
 - [5.14](5.14-leader-cannot-read-its-log.md): A leader that could not read its log hid it
 - [5.17](5.17-old-disk-after-two-replacements.md): An old disk from before two replacements of voters never recovered
@@ -144,7 +144,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [stale-stores-wait-for-a-restart](new-stale-stores-wait-for-a-restart.md): Shards whose replicas were all stale waited for a restart
 - [unsound-stores-need-an-operator](new-unsound-stores-need-an-operator.md) (**partly fixed**): Damaged stores with no room wait for an operator
 - [unsynced-folders](new-unsynced-folders.md): The path to a store was not synced
-- [used-up-reserve-stays-full](new-used-up-reserve-stays-full.md): A replica that has used up its reserve can stay full after a `DELETE`
+- [used-up-reserve-stays-full](new-used-up-reserve-stays-full.md) (**partly fixed**): A replica that has used up its reserve can stay full after a `DELETE`
 - [write-larger-than-the-disks](new-write-larger-than-the-disks.md): One write that is larger than the room on the disks froze the cluster until they were grown
 
 ## Views and caches
@@ -226,7 +226,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [function-default-bound-at-each-call](new-function-default-bound-at-each-call.md)†: The default of a function's parameter changed with labels and with the caller's path
 - [gates-in-a-circle](new-gates-in-a-circle.md): Two gates waited for each other, and a `SELECT` killed its worker
 - [groups-of-a-match](new-groups-of-a-match.md): The groups of a regular expression took their first alternative
-- [guarded-subquery-is-quadratic](new-guarded-subquery-is-quadratic.md): A guarded subquery within a correlated one is quadratic
+- [guarded-subquery-is-quadratic](new-guarded-subquery-is-quadratic.md) (**partly fixed**): A guarded subquery within a correlated one is quadratic
 - [index-forgets-its-cast](new-index-forgets-its-cast.md)†: A unique index on a cast that changes no value became one on the bare column
 - [largest-limit-overflows](new-largest-limit-overflows.md)†: The largest `LIMIT` overflowed with an `OFFSET`
 - [long-names-cut-otherwise](new-long-names-cut-otherwise.md): A long name of a constraint was not the one that PostgreSQL gives
@@ -264,7 +264,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [6.2](6.2-isolation-level-shown.md): A transaction said that it was `read committed`, and kept one snapshot
 - [10.12](10.12-spare-sequence-values.md)†: Spare values of a sequence outlived their statement
 - [11.2](11.2-cursor-loses-an-update.md)†: A cursor let a serializable transaction lose an update
-- [11.3](11.3-batch-unlocks-before-its-writes.md)†: A batch released its advisory lock, and was then run again
+- [11.3](11.3-batch-unlocks-before-its-writes.md)† (**partly fixed**): A batch released its advisory lock, and was then run again
 - [11.5](11.5-skip-locked-leaves-orphans.md)†: A delete by SKIP LOCKED left orphans
 - [11.6](11.6-write-skew-by-unrecorded-reads.md)†: Write skew through SKIP LOCKED or a held cursor
 - [11.9](11.9-new-leader-gives-locks-away.md)†: A new leader gave away locks that their holder still believed in
@@ -272,7 +272,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [11.13](11.13-deadlock-is-never-found.md)†: A cycle of row locks was never found
 - [11.15](11.15-ordered-locks-deadlock.md)†: ORDER BY id FOR UPDATE deadlocked
 - [11.16](11.16-large-update-deadlocks.md)†: A large `UPDATE` in a transaction deadlocked with any write of its rows
-- [11.17](11.17-read-committed-gets-40001.md)†: READ COMMITTED got 40001 after a large insert or an election
+- [11.17](11.17-read-committed-gets-40001.md)† (**partly fixed**): READ COMMITTED got 40001 after a large insert or an election
 - [11.18](11.18-one-worker-locks-the-queue.md)† (**partly fixed**): One worker locked the whole queue
 - [12.18](12.18-pipelined-write-cannot-take-a-lock.md)†: A pipelined write could not take an advisory lock
 - [batch-outlived-its-steps](new-batch-outlived-its-steps.md): A pipelined batch of reads got `57P03`, "the snapshot of this batch is too old", with no fault
@@ -429,7 +429,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [row-passes-its-limits-with-ddl](new-row-passes-its-limits-with-ddl.md): A block that made a table or a column could write rows of any size there
 - [sequence-named-by-text](new-sequence-named-by-text.md): `DEFAULT nextval('s'::text)` followed a rename of the sequence
 - [set-to-default-lost-across-a-rename](new-set-to-default-lost-across-a-rename.md): `SET c = DEFAULT` was lost across a rename of a column with no default
-- [short-pause-fails-a-migration](new-short-pause-fails-a-migration.md)†: A short pause of its worker gave a migration `40001`
+- [short-pause-fails-a-migration](new-short-pause-fails-a-migration.md)† (**partly fixed**): A short pause of its worker gave a migration `40001`
 - [staged-row-too-large-to-delete](new-staged-row-too-large-to-delete.md): A staged `COPY` took a row that no transaction could delete
 - [staged-update-fails-read-committed](new-staged-update-fails-read-committed.md)†: A staged `UPDATE` at `READ COMMITTED` got `40001` for an unrelated write
 - [temporary-index-keeps-an-old-body](new-temporary-index-keeps-an-old-body.md)†: A temporary table's unique index went on by a function's old body
@@ -506,12 +506,12 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [14.6](14.6-nested-domain-casts-pass-memory.md)†: Nested casts to a domain took a worker past its memory
 - [14.8](14.8-crowd-of-reads-gets-53200.md)†: Most of a crowd of small reads got `53200`
 - [K14](K14-late-commits-pass-memory.md)†: Commits that had stopped waiting could pass `--memory`
-- [commit-does-not-wait-for-memory](new-commit-does-not-wait-for-memory.md)†: A `COMMIT` with deferred checks did not wait for memory
+- [commit-does-not-wait-for-memory](new-commit-does-not-wait-for-memory.md)† (**partly fixed**): A `COMMIT` with deferred checks did not wait for memory
 - [copy-line-passes-memory](new-copy-line-passes-memory.md): A very long line of a `COPY` takes a small worker past `--memory` before it is refused
 - [counting-held-up-ordinary-clients](new-counting-held-up-ordinary-clients.md): Counting what waits for a client refused or held up ordinary ones
 - [crowd-of-commits-passes-memory](new-crowd-of-commits-passes-memory.md): A thousand commits at once took a small worker past `--memory`
 - [crowd-of-statements-passes-memory](new-crowd-of-statements-passes-memory.md): A thousand statements at once took a small worker past `--memory`
-- [crowd-reading-the-catalog-passes-memory](new-crowd-reading-the-catalog-passes-memory.md)†: Sessions that read the catalog at once took a worker to six times `--memory`
+- [crowd-reading-the-catalog-passes-memory](new-crowd-reading-the-catalog-passes-memory.md)† (**partly fixed**): Sessions that read the catalog at once took a worker to six times `--memory`
 - [crowd-stops-other-roles](new-crowd-stops-other-roles.md): A crowd of statements stopped other roles, and open blocks
 - [gaps-in-the-heap-pass-memory](new-gaps-in-the-heap-pass-memory.md): Minutes of mixed work took a small worker past `--memory`
 - [join-fetches-past-memory](new-join-fetches-past-memory.md): Rows that joins fetch ahead took a small worker past `--memory`
