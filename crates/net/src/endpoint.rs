@@ -263,9 +263,9 @@ impl Endpoint {
         self.0.server.pacer.adapt(Load { busy, threads, peers, round_trip });
     }
 
-    /// How far apart its busy links keep their sends.
-    pub fn send_gap(&self) -> Duration {
-        self.0.server.pacer.gap()
+    /// How long a finished reply to a client may wait for those behind it, so that they share a packet.
+    pub fn reply_hold(&self) -> Duration {
+        self.0.server.pacer.reply_hold()
     }
 
     /// What it serves.

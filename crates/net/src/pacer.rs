@@ -8,6 +8,8 @@
 //! - A node that is short of time spends a part of its usual round trip. That costs little where calls wait anyway, and
 //!   shrinks as soon as they do not, so threads are not left idle for it.
 //!
+//! Packets to clients cost as much, so such a node also lets a reply [wait](Pacer::reply_hold) for the rest of its pipeline.
+//!
 //! See `journal/links-that-batch.md`.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -33,11 +35,14 @@ const BURST: Duration = Duration::from_millis(20);
 const MAX_DEBT: Duration = Duration::from_millis(4);
 const MAX_GAP: Duration = Duration::from_millis(16);
 
+/// A reply to a client may wait for so many round trips, since the slowest of several calls takes about that long.
+const HELD_TRIPS: f32 = 2.0;
+const MAX_REPLY_HOLD: Duration = Duration::from_millis(25);
+
 /// One node's pace of sends.
 pub struct Pacer {
     budget: Mutex<Budget>,
-    /// How long the last link that sent was told to wait.
-    gap_micros: AtomicU32,
+    reply_hold_micros: AtomicU32,
 }
 
 struct Budget {
@@ -63,7 +68,7 @@ impl Default for Pacer {
         let (cost, least_gap) = (Duration::from_secs(1) / MOST_SENDS, Duration::ZERO);
         Pacer {
             budget: Mutex::new(Budget { cost, repaid: None, least_gap }),
-            gap_micros: AtomicU32::new(0),
+            reply_hold_micros: AtomicU32::new(0),
         }
     }
 }
@@ -74,6 +79,9 @@ impl Pacer {
         let strain = ((busy - STRAINED.0) / (STRAINED.1 - STRAINED.0)).clamp(0.0, 1.0);
         let enough = (second * peers as u32 / SENDS_WHEN_BUSY).min(MAX_GAP);
         let gap = round_trip.mul_f32(SPARE_TRIP * strain).min(enough);
+        let hold = round_trip.mul_f32(HELD_TRIPS * strain).min(MAX_REPLY_HOLD);
+        let hold = if hold < LEAST_WAIT { Duration::ZERO } else { hold };
+        self.reply_hold_micros.store(hold.as_micros() as u32, Relaxed);
         let budget = &mut *self.budget.lock();
         budget.cost = second / MOST_SENDS;
         budget.least_gap = if gap < LEAST_WAIT { Duration::ZERO } else { gap };
@@ -84,14 +92,12 @@ impl Pacer {
         let Budget { cost, repaid, least_gap } = &mut *self.budget.lock();
         let debt = (repaid.map_or(Duration::ZERO, |at| at - now) + *cost).min(BURST + MAX_DEBT);
         *repaid = Some(now + debt);
-        let gap = debt.saturating_sub(BURST).max(*least_gap);
-        self.gap_micros.store(gap.as_micros() as u32, Relaxed);
-        now + gap
+        now + debt.saturating_sub(BURST).max(*least_gap)
     }
 
-    /// How far apart links are keeping their sends.
-    pub fn gap(&self) -> Duration {
-        Duration::from_micros(self.gap_micros.load(Relaxed).into())
+    /// How long a finished reply to a client may wait for those behind it, so that they share a packet.
+    pub fn reply_hold(&self) -> Duration {
+        Duration::from_micros(self.reply_hold_micros.load(Relaxed).into())
     }
 }
 
@@ -156,6 +162,17 @@ mod tests {
             let gap = Duration::from_secs(links as u64) / budget;
             assert!(wait < gap * 6 / 10, "{wait:?} on {links} links");
         }
+    }
+
+    #[test]
+    fn replies_to_clients_wait_only_while_the_node_is_busy_and_its_calls_wait_anyway() {
+        let hold = |busy, trip_micros| {
+            let (pacer, round_trip) = (Pacer::default(), Duration::from_micros(trip_micros));
+            pacer.adapt(Load { busy, threads: USUAL_THREADS, peers: 39, round_trip });
+            (pacer.reply_hold().as_secs_f32() * 1e3).round()
+        };
+        assert_eq!([0.1, 0.575, 1.0].map(|busy| hold(busy, 8_000)), [0.0, 8.0, 16.0]);
+        assert_eq!([400, 1_000_000].map(|trip| hold(1.0, trip)), [0.0, 25.0]);
     }
 
     #[test]

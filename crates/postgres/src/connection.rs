@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
-use tokio::time::Instant;
 use weir_session::{Outcome, Registration, Session, Worker, pace};
 use weir_types::{CACHE_LINE, Error, Lease, Result, SqlState, blocking, panics, prefetch};
 
@@ -45,8 +44,6 @@ pub(crate) struct Connection {
     pub is_idle: bool,
     /// How many reads were ahead when the input was last searched for more.
     pub last_ahead: usize,
-    /// When it last sent replies before a read that had to wait.
-    pub last_flushed: Instant,
     /// The address of the statement that it read by last, which is likely to be in the processor's cache.
     pub last_read: usize,
     crowd: Arc<Crowd>,
@@ -80,7 +77,6 @@ impl Connection {
             is_ending: false,
             is_idle: true,
             last_ahead: 0,
-            last_flushed: Instant::now(),
             last_read: 0,
             crowd,
         };

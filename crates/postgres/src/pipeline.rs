@@ -129,18 +129,15 @@ impl Connection {
         if let Some(result) = self.session.await_next_read(began).now_or_never() {
             return result;
         }
-        let mut due = Some(self.last_flushed + self.session.reply_gap());
-        let mut timer = pin!(sleep_until(due.filter(|&due| due > began).unwrap_or(began)));
-        let mut has_rung = timer.deadline() == began;
+        let mut due = self.wire.hold_replies(began).map(|since| since + self.session.reply_hold());
+        let mut timer = pin!(sleep_until(due.unwrap_or(began + UNWATCHED)));
+        let mut has_rung = timer.deadline() <= began;
         loop {
             if has_rung {
                 if due.take().is_none() {
                     break;
                 }
-                if self.wire.has_replies() {
-                    self.last_flushed = timer.deadline();
-                    self.session.await_client(self.wire.flush_replies()).await?;
-                }
+                self.session.await_client(self.wire.flush_replies()).await?;
                 timer.set(sleep_until(began + UNWATCHED));
             }
             has_rung = tokio::select! {

@@ -36,8 +36,6 @@ const READ_BYTES: usize = 1 << 10;
 /// Reads are given up behind one that has waited this long. They may be as slow, and each holds one of its
 /// view's places for fills, all of which a single connection could otherwise keep for ever.
 const MAX_HOLDUP: Duration = Duration::from_secs(3);
-/// The longest that finished replies wait for others to share their packet.
-const MAX_REPLY_GAP: Duration = Duration::from_millis(1);
 
 type Begun = Result<Result<Answer, ReadError>, Wait>;
 
@@ -172,15 +170,9 @@ impl Session {
         self.ahead.queue.front().is_some_and(|next| next.state.is_waiting())
     }
 
-    /// How far apart it may keep its packets to the client, while the next read waits. If that is away while links
-    /// save packets, replies come in dribs and drabs, and each packet would carry few.
-    pub fn reply_gap(&self) -> Duration {
-        match self.ahead.queue.front() {
-            Some(Started { state: State::Away(..), .. }) => {
-                self.worker.views().send_gap().min(MAX_REPLY_GAP)
-            }
-            _ => Duration::ZERO,
-        }
+    /// How long finished replies may wait for the reads that are under way. Those end one by one, and would each take a packet.
+    pub fn reply_hold(&self) -> Duration {
+        self.worker.views().reply_hold()
     }
 
     /// The error for a read, if it is next and was shed. It costs about what a hit does.

@@ -136,12 +136,12 @@ impl Views {
         self.0.metrics.overtaken.inc();
     }
 
-    /// How far apart the packets to a busy home are.
-    pub fn send_gap(&self) -> Duration {
-        self.0.shards.endpoint().send_gap()
+    /// How long a finished reply may wait for the reads behind it, so that they share a packet to their client.
+    pub fn reply_hold(&self) -> Duration {
+        self.0.shards.endpoint().reply_hold()
     }
 
-    /// About how soon a read that is away may need that.
+    /// About how soon a read that is away may need [`finish_read`](Self::finish_read).
     pub fn hedge_delay(&self) -> Duration {
         self.0.shards.endpoint().hedge_delay()
     }

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::io::AsyncWriteExt;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use weir_net::{Socket, Tls, Trust};
 use weir_session::{
     AdmissionQueue, Interrupt, Lease, QUEUED_ROW_BYTES, Session, TransactionStatus,
@@ -75,6 +75,8 @@ pub(crate) struct Wire {
     sent: usize,
     /// How much of `output` is whole replies, which its client could act on.
     reply_bytes: usize,
+    /// When the first of those began to wait for a later one.
+    held_since: Option<Instant>,
     /// Set once nothing more can be understood or delivered.
     broken: bool,
 }
@@ -95,6 +97,7 @@ impl Wire {
             held: None,
             sent: 0,
             reply_bytes: 0,
+            held_since: None,
             broken: false,
         }
     }
@@ -221,7 +224,7 @@ impl Wire {
             // Part of a message may have been sent, so nothing more can be.
             self.socket = Box::new(tokio::io::empty());
         }
-        (self.sent, self.reply_bytes) = (self.sent + bytes, 0);
+        (self.sent, self.reply_bytes, self.held_since) = (self.sent + bytes, 0, None);
         let rest = self.output.0.len() - bytes;
         self.output.0.copy_within(bytes.., 0);
         self.output.0.truncate(rest);
@@ -244,6 +247,11 @@ impl Wire {
         let patience = MAX_STALL + Duration::from_secs_f64(part.len() as f64 / LEAST_RATE);
         let write = write_paced(&mut self.socket, &self.output.0[part], &mut self.room);
         if let Some(None) = room { timeout(patience, write).await? } else { write.await }
+    }
+
+    /// Notes that the finished replies are waiting `now`, and says since when the first has been, if there are any.
+    pub(crate) fn hold_replies(&mut self, now: Instant) -> Option<Instant> {
+        self.has_replies().then(|| *self.held_since.get_or_insert(now))
     }
 
     pub(crate) fn has_replies(&self) -> bool {

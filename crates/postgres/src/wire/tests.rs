@@ -80,3 +80,19 @@ async fn output_that_finds_no_room_is_sent_to_a_client_that_keeps_up() {
     assert!(is_sent_after(SLOW_READER).await);
     assert!(queue.try_enter(BYTES).is_some(), "the room has been given back");
 }
+
+/// Otherwise a pipeline that never runs dry would have its replies held for ever, or not at all.
+#[tokio::test]
+async fn replies_are_held_since_the_first_that_has_not_been_sent() {
+    let (socket, _client) = tokio::io::duplex(64);
+    let mut wire = Wire::new(Box::new(socket), Budget::new(1 << 20).lease());
+    let [first, second, third] = [1, 2, 3].map(|ms| Instant::now() + Duration::from_millis(ms));
+    let reply = |wire: &mut Wire, now| {
+        wire.ready(TransactionStatus::Idle);
+        wire.hold_replies(now)
+    };
+    assert_eq!(wire.hold_replies(first), None);
+    assert_eq!([second, third].map(|now| reply(&mut wire, now)), [Some(second); 2]);
+    wire.flush_replies().await.unwrap();
+    assert_eq!(reply(&mut wire, third), Some(third));
+}
