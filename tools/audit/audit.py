@@ -13,13 +13,14 @@ from faults import GIVE_UP_AFTER, Faults, metric
 from following import Subscriber
 from lasting import Operator
 from machine import Machine, build_shim
+from past import Historian
 from record import Client, now, summary
 from releases import Archivist
 from restores import Restore
 from scenes import Scene
 
 TRIALS = trials.CLIENTS + overlaps.CLIENTS + locks.CLIENTS + objects.CLIENTS + listeners.CLIENTS
-KINDS = {"reads": [*clients.Reader.FORMS], "views": [*list(schema.VIEWS)[1:], "versioned"],
+KINDS = {"reads": [*clients.Reader.FORMS], "past": [*Historian.PAST_FORMS], "views": [*list(schema.VIEWS)[1:], "versioned"],
          "writes": [*clients.Writer.WRITES, *clients.SlowWriter.WRITES, *clients.Loader.WRITES],
          "changes": [*clients.Writer.CHANGES], "races": [*clients.Racer.RACES],
          "migrations": [*clients.Replacer.CHANGES, *clients.Migrator.CHANGES], "faults": [*Faults.KINDS, *aimed.Commit.FORMS, "old-block"],
@@ -57,7 +58,7 @@ class Audit:
                 schema.create_view("versioned", "story", schema.edition(0)),
                 f"ALTER SYSTEM SET weir.give_up_after = '{GIVE_UP_AFTER}s'",
                 f"ALTER SYSTEM SET weir.max_backfill_rate = {rows // 2}")  # So that faults land within backfills.
-        expected = {"fault": "faults", "migration": "migrations", "restore": "backups", "verdict": "trials"}
+        expected = {"fault": "faults", "migration": "migrations", "restore": "backups", "verdict": "trials", "past-read": "past-read"}
         self.record.add("setup", loads=loads, options=vars(self.options), expected=[kind for kind in expected if self.allows(expected[kind])])
 
     def start(self, client):
@@ -76,6 +77,7 @@ class Audit:
         crowd = [clients.Writer(self, 0), clients.Writer(self, 1), clients.Writer(self, 2), clients.SlowWriter(self, 3), clients.Loader(self, 4),
                  *(clients.Reader(self, f"reader{n}") for n in range(self.options.readers)),
                  *(clients.Racer(self, f"racer{n}") for n in range(3) if self.allows("races")),
+                 *[Historian(self, "historian")] * self.allows("past"),
                  clients.Replacer(self, "replacer"), clients.Migrator(self, "migrator0"), clients.Migrator(self, "migrator1"),
                  *(client(self, client.__name__.lower()) for client in TRIALS if self.allows("trials")),
                  *[clients.Backups(self, "backups")] * self.allows("backups")]
@@ -178,7 +180,8 @@ def judge(events):
     print(*shortfalls, sep="\n", end="\n" * bool(shortfalls))
     broken = ", ".join(f"{promise} ({len(texts)} times)" for promise, texts in sorted(by_promise.items()))
     status, verdict = (1, f"VIOLATED promise {broken}") if violations else (2, "INCONCLUSIVE") if shortfalls else (0, "PASSED")
-    return status, (f"{verdict}: {done['fault']} faults, {done['read']} reads, {done['write'] + done['race']} writes and races, "
+    return status, (f"{verdict}: {done['fault']} faults, {done['read']} reads ({done['past-read']} of the past), "
+                    f"{done['write'] + done['race']} writes and races, "
                     f"{done['verdict']} trials, {done['migration']} migrations, {done['restore']} restores, "
                     f"{done['refused']} refused, {done['in doubt']} in doubt")
 

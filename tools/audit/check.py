@@ -12,6 +12,8 @@ from schema import PROGRESS, WRITERS, sources
 
 SETTLING = 5  # Seconds for which a refusal is still excused after an episode has ended in health.
 CLOCK_LAG = 2  # Seconds by which `now()` may be older than the rows: the log's clock, and then the window time.
+MOMENT_SLACK = 0.25  # Seconds by which the log's clock may differ from the recorder's at a moment of the past.
+MOMENT_GAP = 60  # Seconds by which a moment may be earlier than the time that was asked for.
 STALLS = {  # With no fault: the form of a request, the seconds that it may take, and the promise.
     "increment": (5, 38), "simple-write": (30, 38), "with-write": (30, 38), "text-read": (4.5, 34), "prepared-read": (4.5, 34)}
 MOST_WRONG = 8  # A wrong read costs a whole search. So each process then skips two seconds of reads, and stops after so many.
@@ -101,7 +103,8 @@ class Checker:
             if code is None or code in event.get("expected", ()) or (code, kind) == ("23505", "write"):
                 continue
             if code == "0A000" and "cached plan" in event["message"] and (kind == "read" or event["form"] in ("reading-batch", "committed-block")):
-                if overlaps(widenings, event["opened"], span[1]):  # As in PostgreSQL, a prepared read cannot change its types.
+                since = self.origin if event["client"] == "historian" else event["opened"]
+                if overlaps(widenings, since, span[1]):  # As in PostgreSQL, a prepared read cannot change its types.
                     continue
             if code == "53100" and kind != "read" and (overlaps(roomless, *span) or self.lacks_needed_room(event)):
                 continue
@@ -178,10 +181,12 @@ class Checker:
         self.reads = sorted((event for event in self.of["read"] + self.of["write"] if event["code"] is None and event.get("answers")),
                             key=lambda event: event["sent"])
         for read in self.reads:
+            if "moment" in read and not 0 <= read["asked"] - read["moment"] <= MOMENT_GAP:
+                self.violated(100, read, f"it asked for {read['asked']}, and got the moment {read['moment']}")
             if read.get("form") == "watch":  # Its windows move with the log, which a fault may have stopped.
                 asked = read["sent"] - read["bound"]
                 read["began"] = min([asked, *(begun for begun, ended in self.troubled if begun <= asked <= ended)])
-            if overlaps(self.timeless, read.get("began", read["sent"]), read["answered"]):
+            if "moment" not in read and overlaps(self.timeless, read.get("began", read["sent"]), read["answered"]):
                 read["answers"] = [answer for answer in read["answers"] if "now" not in sources(answer[0])]
         self.reads = [read for read in self.reads if read["answers"]]
         self.bound_by_connections()
@@ -209,7 +214,7 @@ class Checker:
             read["shown"], read["floor"], read["ceiling"] = read["kind"] == "read" and "sees" not in read and self.shown(read["answers"]), bottom, top
         sessions = collections.defaultdict(list)
         for event in self.reads + [write for write in self.of["write"] if write["code"] is None and "committing" in write]:
-            if event["level"] != "bounded":
+            if event["level"] != "bounded" and "moment" not in event:
                 sessions[event["client"], event["opened"]].append(event)
         for events in sessions.values():
             floor, ceiling = bottom, top
@@ -292,8 +297,24 @@ class Checker:
     def time_of(self, cut):
         return max((self.begun[writer][step - 1] for writer, step in enumerate(cut) if step), default=0)
 
+    def judge_past(self, read):
+        """Its first answer is from `progress`. While a clock was wrong, only that says which prefix the others must share."""
+        moment, answers = read["moment"], read["answers"]
+        start, end = moment - MOMENT_SLACK, moment + MOMENT_SLACK
+        if overlaps(self.timeless, start, end):
+            start, end = self.origin, read["answered"]
+        editions = self.editions(start, end) if any("versioned" in sql for sql, _ in answers) else [None]
+        wrong = answers[:1]
+        for cut, edition in itertools.product(self.cuts(*self.shown(answers), start, end, moment), editions):
+            if not (wrong := [(sql, rows) for sql, rows in answers if self.model.answer(sql, cut, edition, int(moment), read) != rows]):
+                return None
+        cut = [bisect.bisect_left(times, moment) for times in self.acked]
+        return 100, f"as of {moment - self.origin:.2f} s, when {cut} had been acknowledged, it got {str(wrong)[:1500]}"
+
     def judge(self, read):
         """None if a read is right; or else the promise that it breaks, and how."""
+        if "moment" in read:
+            return self.judge_past(read)
         if self.explained(read, read["answers"]):
             return None
         answer = next((answer for answer in read["answers"] if not self.explained(read, [answer])), None)
@@ -335,6 +356,7 @@ def counts(events):
     done = collections.Counter(event["kind"] for event in events if event.get("code") is None)
     done["verdict"] = done["observation"] + done["effect"]
     done["final"] = sum(event.get("form") == "final" and event["code"] is None for event in events)
+    done["past-read"] = sum("moment" in event and event["code"] is None for event in events)
     done["refused"] = sum(event.get("code") in ("57P03", "40001") for event in events)
     done["in doubt"] = sum(event.get("code") in IN_DOUBT and event["kind"] != "read" for event in events)
     return done

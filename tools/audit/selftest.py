@@ -143,6 +143,28 @@ def keep_lost_extreme(sample: Sample) -> None:
     sample.rows("FROM sides", form="final")[0][-1] += 1
 
 
+def past_read(sample: Sample) -> dict:
+    """One whose second answer has some rows."""
+    return sample.find("read", lambda read: "moment" in read and isinstance(read["answers"][1][1], list) and read["answers"][1][1])
+
+
+def misdate(sample: Sample, is_early: bool) -> None:
+    """A read of the past claims a moment by which a write that it lacks had been acknowledged, or before one that it has was sent."""
+    read, margin = past_read(sample), check.MOMENT_SLACK + 0.01
+    writer, step, _ = read["answers"][0][1][0]
+    if is_early:
+        moment = sample.find("step", writer=writer, step=step)["at"] - margin
+    else:
+        moment = next(event for event in sample.events if event["kind"] == "step" and event["writer"] == writer
+                      and event["step"] == step + 2)["at"] + margin
+    read.update(moment=moment, asked=moment, answers=read["answers"][:1])
+
+
+def mix_moments(sample: Sample) -> None:
+    read = past_read(sample)
+    read["answers"].append(sample.read(PROGRESS, form="final")["answers"][0])
+
+
 def fail(event, code):
     event.update(code=code, message="planted")
 
@@ -222,6 +244,12 @@ DAMAGES = {  # name: (the promise that must be named, the damage)
     "a pool misses its own write": (73, lambda s: s.find("observation", promise=73).update(seen=[1])),
     "a rewrite loses a write": (74, lambda s: lose_write(s, 74)),
     "a rewrite fails a writer": (74, lambda s: fail_trial(s, 74)),
+    "a read of the past lacks a row": (100, lambda s: past_read(s)["answers"][1][1].pop()),
+    "a read of the past has a later write": (100, lambda s: misdate(s, is_early=True)),
+    "a read of the past lacks an earlier write": (100, lambda s: misdate(s, is_early=False)),
+    "a read of the past is in part of the present": (100, mix_moments),
+    "a moment is later than was asked": (100, lambda s: (read := past_read(s)).update(asked=read["moment"] - 1)),
+    "the past gives an internal error": (30, lambda s: fail(past_read(s), "XX000")),
 }
 
 
