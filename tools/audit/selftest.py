@@ -18,7 +18,7 @@ WITHOUT = ["ddl-block", "returning-write", "returning-batch", "pipelined-read", 
 class Sample:
     def __init__(self, events):
         self.reads = [event for event in events if event["kind"] == "read" and event.get("answers") and event["code"] is None
-                      and event["form"] != "committed-statement"]
+                      and event["form"] not in ("committed-statement", "watch")]
         self.events = copy.deepcopy([event for event in events if event["kind"] != "read"])
         self.start = self.find("setup")["at"]
 
