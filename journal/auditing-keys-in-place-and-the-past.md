@@ -40,3 +40,11 @@ Running each program again on the busy machine found three flaky tests in 126 ru
 | Ten thousand reads of a cold key | The product: a longer head that was installed late ended the version of the shorter, so an answer was outdated at birth | The longer head goes on with that version |
 
 Most first guesses were wrong. We blamed segments for the first, the fourth and the last, and each then failed with rows in files too. For the last we also blamed forwarding and learning. Printing every counter at the failure was quicker than any of those guesses.
+
+## Recording reads of the past
+
+`tools/audit/past.py` now does so. Each read begins with `progress`, which tells its prefix, and the rest must share that. The log must have had that prefix within 0.25 s of the moment,
+a guessed allowance for its clock. While a clock is set wrong only the shared prefix is asked for. Two runs, with 35 faults, judged 933 such reads and found none wrong.
+
+Trials beside those runs found no wrong answer either: restored checkpoints across eight kinds of change, 44,916 reads of mirrored groups and 45,900 queries beside sparse indexes and DDL, both against PostgreSQL, and far keys under racing writes on six workers.
+They did find that the hint of `restore --table` made a table whose generated columns stayed NULL.
