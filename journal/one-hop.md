@@ -81,7 +81,7 @@ With 15 peers and cheap packets, gaps of 3 ms would hold 3,000 reads in flight t
 So a busy node now spends up to half of its usual round trip, which is a geometric mean. If the gap is what makes calls slow, it shrinks. In the pacer's model, 49 links with trips of 50 ms make 5,000 sends where they made 12,250.
 **This has not been measured on machines with dear packets.**
 
-Replies from homes come in dribs and drabs, and a session sent its client what it had whenever it met a read that was still away. While links are keeping a gap, it now does so at most once a millisecond. That too has no measured gain by itself.
+Replies from homes come in dribs and drabs, and a session sent its client what it had whenever it met a read that was still away. While links were keeping a gap, it then did so at most once a millisecond. That too had no measured gain by itself. [Such replies are now held for longer](packets-to-clients.md).
 
 ## A slower worker
 

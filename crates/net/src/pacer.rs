@@ -10,7 +10,7 @@
 //!
 //! Packets to clients cost as much, so such a node also lets a reply [wait](Pacer::reply_hold) for the rest of its pipeline.
 //!
-//! See `journal/links-that-batch.md`.
+//! See `journal/links-that-batch.md` and `journal/packets-to-clients.md`.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;

@@ -64,7 +64,9 @@ impl Views {
         if is_cheap && homing.is_resident(&key, self.0.shards.segments()) {
             return None;
         }
-        let is_rented = is_forced || homes.tally.rent(slot, homing.costs.price(remote_percent));
+        let is_ventured = is_cheap && homing.costs.ventures();
+        let is_rented =
+            is_forced || !is_ventured && homes.tally.rent(slot, homing.costs.price(remote_percent));
         let route = is_rented.then(|| self.route_to_home(read, &key, Some(slot)));
         route.flatten().or_else(|| {
             homes.tally.buy(slot, homing);
@@ -80,8 +82,8 @@ impl Views {
         rows: &PackedRows,
     ) {
         let homing = query.homing.as_ref().filter(|_| rows.heap_size() <= MAX_REPLY_BYTES);
-        if let Some(key) = homing.and_then(|homing| homing.key(params)) {
-            self.0.homes.tally.sell(self.0.homes.tally.slot(query.reader, &key));
+        if let Some((homing, key)) = homing.and_then(|it| Some((it, it.key(params)?))) {
+            self.0.homes.tally.sell(self.0.homes.tally.slot(query.reader, &key), homing);
         }
     }
 

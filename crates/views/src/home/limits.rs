@@ -14,6 +14,13 @@ pub const PRESUMED_KEYS: u32 = 16;
 pub const MAX_PRICED_KEYS: u32 = 512;
 /// No fill counts for more cells than this, so that one large key does not set the price of all.
 pub const MAX_PRICED_CELLS: u32 = 64;
+/// A gateway [ventures](super::policy) to fill a statement's keys while under one such fill in the first number fetches anything.
+/// Beyond that, each that does is followed by about the second number of rented misses.
+pub const VENTURES_PER_FETCH: i32 = 16;
+pub const RENTALS_PER_FETCH: i32 = 128;
+/// It remembers so many fetches, since many may be under way before the first has ended, and forgives so many in a row.
+pub const REMEMBERED_FETCHES: i32 = 16;
+pub const FORGIVEN_FETCHES: i32 = 2;
 /// A statement is always left to its home once so many more of its fills have read all shards than have not.
 pub const LEAST_SCANS: u8 = 2;
 pub const MAX_SCANS: u8 = 8;

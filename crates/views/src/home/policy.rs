@@ -7,10 +7,13 @@
 //! the gateway keeps its answer or its cells, and then its home gets only a few of its reads from there, however hot it is.
 //!
 //! A cheap statement that reads only resident rows is never forwarded: it fetches nothing, and its fill costs less than a forward.
+//! Its indexes do not always show that, as when a short key is computed in place, or a small table is in cells. So a gateway now and
+//! then *ventures* to buy a key with no rent paid, and goes on for as long as such fills seldom fetch anything. See `journal/venturing-a-fill.md`.
+//!
 //! Nothing is gained by buying a statement that reads all shards for each fill. That is always left to its home.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI32, AtomicU8, AtomicU16, AtomicU32, Ordering::Relaxed};
 
 use weir_exec::Program;
 use weir_expr::{Context, Expr};
@@ -70,10 +73,11 @@ impl Tally {
         }
     }
 
-    /// Has a key that was bought be rented again.
-    pub fn sell(&self, slot: Slot) {
+    /// Has a key that was bought be rented again, since its fill has had to fetch.
+    pub fn sell(&self, slot: Slot, homing: &Homing) {
         if self.count(slot) == KEPT {
             self.0[slot.0].store(slot.1, Relaxed);
+            homing.costs.note_sale();
         }
     }
 }
@@ -126,6 +130,8 @@ pub struct Costs {
     scans: AtomicU8,
     /// How many more misses stay here, whatever they cost.
     rest: AtomicU32,
+    /// Each cheap miss adds to it, and each sale takes away. Keys are ventured while it is at least the cost of a sale.
+    credit: AtomicI32,
 }
 
 impl Costs {
@@ -158,6 +164,22 @@ impl Costs {
         (FORWARDS_PER_ANSWER + FORWARDS_PER_CELL * cells / keys) * remote_percent.pow(3) / 1_000_000
     }
 
+    /// Whether a cheap miss is to be filled here, whatever its key has paid. Threads may lose each other's counts.
+    pub fn ventures(&self) -> bool {
+        let credit = self.credit.load(Relaxed);
+        let is_ventured = credit >= RENTALS_PER_FETCH;
+        if credit < (1 + FORGIVEN_FETCHES) * RENTALS_PER_FETCH {
+            let gain = if is_ventured { RENTALS_PER_FETCH / VENTURES_PER_FETCH } else { 1 };
+            self.credit.store(credit + gain, Relaxed);
+        }
+        is_ventured
+    }
+
+    fn note_sale(&self) {
+        let credit = self.credit.load(Relaxed) - RENTALS_PER_FETCH;
+        self.credit.store(credit.max(-REMEMBERED_FETCHES * RENTALS_PER_FETCH), Relaxed);
+    }
+
     pub fn begin_rest(&self) {
         self.rest.store(RESTED_MISSES, Relaxed);
     }
@@ -186,6 +208,24 @@ mod tests {
         assert_eq!([0, 25, 88].map(|remote| price(3, 5000, remote)), [0, 0, 11]);
         assert_eq!([0, 40, 94].map(|remote| price(1, 5000, remote)), [0, 0, 8]);
         assert_eq!([3, 5000].map(|keys| price(50, keys, 25)), [0, 3], "a few keys prove little");
+    }
+
+    #[test]
+    fn keys_are_ventured_while_their_fills_seldom_fetch() {
+        let percent_ventured = |costs: &Costs, ventures_per_fetch: usize| {
+            let mut ventured = 0;
+            for _ in (0..100_000).filter(|_| costs.ventures()) {
+                ventured += 1;
+                if ventured % ventures_per_fetch == 0 {
+                    costs.note_sale();
+                }
+            }
+            (ventured + 500) / 1000
+        };
+        let costs = Costs::default();
+        assert_eq!([1, 4, 20, 1].map(|it| percent_ventured(&costs, it)), [1, 4, 100, 1]);
+        (0..10_000).for_each(|_| costs.note_sale());
+        assert_eq!(percent_ventured(&costs, usize::MAX), 98, "a storm of fetches is forgotten");
     }
 
     #[test]

@@ -71,7 +71,8 @@ fn total(cluster: &Cluster, metric: &str) -> f64 {
 
 #[test]
 fn gateways_share_the_answers_of_cold_keys_and_keep_those_of_hot_ones() {
-    let cluster = site(7, "usual");
+    // With its rows in memory, a gateway would have nothing to gain from a home.
+    let cluster = site(7, "filed");
     let (mut clients, mut owners) = ([0, 1].map(|worker| connect(&cluster, worker)), 0..OWNERS);
     // Neither gateway reads a key twice, so each hit is thanks to the other.
     while total(&cluster, HITS) < 50.0 {
@@ -85,6 +86,32 @@ fn gateways_share_the_answers_of_cold_keys_and_keep_those_of_hot_ones() {
         (0..100).for_each(|_| _ = read(&mut clients[0], (owner, 1), 1));
         assert!(total(&cluster, FORWARDED) - before < 15.0);
     }
+}
+
+const FORTUNES: &str = "CREATE MATERIALIZED VIEW fortunes WITH (key = 'owner') AS
+    SELECT owner, sum(worth) FROM picks p JOIN items i ON i.id = p.item GROUP BY owner";
+
+/// No worker has the sums themselves, so their index does not show that.
+#[test]
+fn cold_keys_that_a_gateway_can_compute_from_its_memory_are_not_forwarded() {
+    const READS: usize = 200;
+    let cluster = site(7, "mirrored");
+    let (mut client, mut owners) = (connect(&cluster, 0), 0..);
+    client.must(FORTUNES);
+    client.exchange(&[parse("sum", "SELECT sum FROM fortunes WHERE owner = $1"), sync()], 1);
+    let round = || {
+        let before = total(&cluster, FORWARDED);
+        let owners = Vec::from_iter(owners.by_ref().take(READS));
+        let reads = owners.iter().flat_map(|owner| [call("sum", &[&owner.to_string()]), sync()]);
+        let sums = owners.iter().filter(|&&owner| owner < OWNERS).map(|owner| 128 * owner + 56);
+        assert!(
+            rows(&client.exchange(&Vec::from_iter(reads), READS)).concat().into_iter().eq(sums)
+        );
+        let forwarded = total(&cluster, FORWARDED) - before;
+        ensure!(forwarded == 0.0, "{forwarded} were forwarded");
+        Ok(())
+    };
+    wait_for("the gateway to fill them all", round).unwrap();
 }
 
 /// Ends a thread's loop when it is dropped, as by a panic.
@@ -191,10 +218,7 @@ fn a_read_of_all_shards_is_computed_by_one_worker() {
 fn a_join_that_is_written_more_than_it_is_read_is_followed_by_one_worker_at_most() {
     let cluster = site(4, "usual");
     let mut clients = Vec::from_iter((0..4).map(|worker| connect(&cluster, worker)));
-    clients[0].must(
-        "CREATE MATERIALIZED VIEW fortunes WITH (key = 'owner') AS
-         SELECT owner, sum(worth) FROM picks p JOIN items i ON i.id = p.item GROUP BY owner",
-    );
+    clients[0].must(FORTUNES);
     let mut owners = (1..OWNERS).cycle();
     let mut write_and_read = |client: &mut Client| {
         let owner = owners.next().unwrap();
