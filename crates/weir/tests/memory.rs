@@ -107,6 +107,8 @@ fn reading_every_key_and_scanning_every_row_stay_within_memory_and_spare_the_hot
     site.assert_within_memory("loading");
 
     (0..3).for_each(|_| read_stories(&mut site.client, HOT));
+    // An answer lasts no longer than a segment that it was read from. Mostly none has been loaded yet.
+    let on_segments = site.metric("weir_store_lookups_resident_total");
     site.in_parallel(8, |index, client| read_stories(client, (index as i64..STORIES).step_by(8)));
     assert!(site.metric("weir_view_evictions_total") > 0);
     site.assert_within_memory("reading every key");
@@ -129,7 +131,8 @@ fn reading_every_key_and_scanning_every_row_stay_within_memory_and_spare_the_hot
 
     let misses = site.metric("weir_view_misses_total");
     read_stories(&mut site.client, HOT);
-    assert_eq!(site.metric("weir_view_misses_total"), misses);
+    let lost = site.metric("weir_view_misses_total") - misses;
+    assert!(lost <= on_segments, "{lost} hot answers are lost, and {on_segments} had segments");
 }
 
 #[test]
