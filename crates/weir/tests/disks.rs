@@ -332,15 +332,25 @@ fn workers_on_one_disk_do_not_each_count_all_its_room() {
     assert_freed(&mut cluster);
 }
 
+/// The size of the nameless file by which a worker's store holds room.
+fn held_bytes(worker: &Node) -> anyhow::Result<u64> {
+    let open = fs::read_dir(format!("/proc/{}/fd", worker.pid().unwrap()))?.flatten();
+    let is_held =
+        |it: &PathBuf| fs::read_link(it).is_ok_and(|to| to.ends_with("ballast (deleted)"));
+    open.map(|it| it.path()).filter(is_held).map(|it| Ok(fs::metadata(it)?.len())).sum()
+}
+
 #[test]
 fn a_disk_that_another_program_fills_after_a_write_is_freed_by_deleting_rows() {
     let Some((mut cluster, disks)) = cramped(1, 1) else { return };
     let mut client = cluster.workers[0].connect().unwrap();
     (0..8).for_each(|_| assert_eq!(add_noise(&mut client, 4).unwrap(), 40));
-    // The rows take 30.5 MiB, and the reserve is 16 MiB.
+    assert_eq!(client.execute("SELECT FROM noise", &[]).unwrap(), 320);
+    // The rows take 30.5 MiB, and the reserve is 16 MiB. A compaction, or the copy of the log, may take as much for a moment.
     wait_for("the room to be claimed", || {
         let disk = rustix::fs::statvfs(&disks[0].0)?;
         ensure!(disk.f_bavail * disk.f_frsize < 19 << 20);
+        ensure!(held_bytes(&cluster.workers[0])? >= 16 << 20);
         Ok(())
     })
     .unwrap();
