@@ -163,7 +163,7 @@ fn one_table_is_restored_into_an_empty_table_of_a_cluster_that_is_in_use() -> Re
     run_all(client, &["DELETE FROM \"Votes\" WHERE id > 10", "INSERT INTO other VALUES (2)"]);
     fails(restore(&["--table", "votes"]), "the backup has no table votes");
     fails(restore(&["--table", "totals"]), "the backup has no table totals");
-    fails(restore(&["--table", "\"Votes\""]), "has rows");
+    fails(restore(&["--table", "\"Votes\""]), "INCLUDING GENERATED), and say --into");
     let into = |target| restore(&["--table", "public.\"Votes\"", "--into", target]);
     fails(into("restored"), "there is no table restored");
     fails(into("other; DROP TABLE other; --"), "nothing was restored");
