@@ -13,6 +13,6 @@ To record every query would have been simpler, but then no read of a file could 
 
 **Cost.** Two more round trips for such a query. A lone `SELECT ... FOR UPDATE` now counts as a change.
 
-**Left.** If all that remains of a resumed file is queries, and they need a temporary table that has gone, they cannot be tried. They are taken for reads, and are not run.
+A resumed file whose last queries needed a temporary table that had gone still skipped them. That was fixed as [16.5](16.5-resumed-migrate-skipped-queries.md).
 
 **Test.** `migrate_runs_once_a_query_whose_function_or_view_draws_from_a_sequence` in `crates/weir/tests/files.rs`.

@@ -127,6 +127,9 @@ pub struct Absorption {
     pub placement: u64,
     /// The workers that may lack some, so that what they have reported counts no more.
     pub doubted: Vec<WorkerId>,
+    /// How many of each shard's chunks are of the primary key, if that is told. A replica that has all those lacks no row.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub table_chunks: Vec<u64>,
 }
 
 /// How far the backfill of one index has come. The counts are estimates, for people to watch.

@@ -38,8 +38,8 @@ use weir_store::engine::{
 };
 
 use self::files::Files;
-pub use self::generations::has_store;
 use self::generations::{Generation, Generations, reserve_at};
+pub use self::generations::{checkpoint_in, has_store};
 use self::level_zero::LevelZero;
 use self::obsolete::Obsolete;
 use self::options::{MEMTABLES, Sizes, memtable_bytes, options};
@@ -334,6 +334,18 @@ impl Engine for RocksEngine {
         }
         rows.status().map_err(engine_error)?;
         Ok(rows.key().map(<[u8]>::to_vec))
+    }
+
+    fn checkpoint(&self, name: u64) -> Result<(), EngineError> {
+        self.generations.checkpoint(name)
+    }
+
+    fn checkpoints(&self) -> Result<Vec<u64>, EngineError> {
+        Ok(self.generations.checkpoints()?)
+    }
+
+    fn remove_checkpoint(&self, name: u64) -> Result<(), EngineError> {
+        Ok(self.generations.remove_checkpoint(name)?)
     }
 
     fn begin_successor(&self) -> Result<(), EngineError> {

@@ -3,7 +3,7 @@
 use std::{env, fs, path::Path, process::Command};
 
 use weir_store::engine::{Batch, Engine, Write};
-use weir_store_rocks::RocksEngine;
+use weir_store_rocks::{RocksEngine, checkpoint_in};
 
 const MEMORY: u64 = 8 << 20;
 /// Set in the process that is traced.
@@ -55,5 +55,27 @@ fn a_parcel_is_delivered_without_hard_links() {
         let stored = RocksEngine::open(root.path(), MEMORY).unwrap().snapshot();
         assert_eq!(stored.get(&[1]), Ok(Some(b"row".into())));
         assert_eq!(stored.get(&[9]), Ok(Some(b"record".into())));
+    }
+}
+
+#[test]
+fn a_checkpoint_outlasts_its_store_with_hard_links_or_without() {
+    let keep = |root: &Path| {
+        let engine = RocksEngine::open(root, MEMORY).unwrap();
+        for row in [b"old", b"new"] {
+            engine.write(&Batch::from_iter([Write::Put(&[1], row)])).unwrap();
+            engine.checkpoint(7).unwrap();
+        }
+        engine.wipe().unwrap();
+    };
+    for error in [None, Some("EOPNOTSUPP"), Some("EPERM"), Some("ENOSYS")] {
+        let root = tempfile::tempdir().unwrap();
+        let refuse =
+            error.map_or("trace=/^link".to_owned(), |it| format!("inject=/^link:error={it}"));
+        let links = trace(&["-e", "trace=/^link", "-e", &refuse], root.path(), keep);
+        assert!(links.contains(error.unwrap_or("= 0")), "{links}");
+        let kept = RocksEngine::open(checkpoint_in(root.path(), 7), MEMORY).unwrap().snapshot();
+        assert_eq!(kept.get(&[1]), Ok(Some(b"old".into())));
+        assert_eq!(RocksEngine::open(root.path(), MEMORY).unwrap().checkpoints(), Ok(vec![7]));
     }
 }

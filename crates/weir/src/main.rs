@@ -34,6 +34,7 @@ mod old_tail;
 mod output;
 mod paths;
 mod resources;
+mod salvage;
 mod security;
 mod set_aside;
 #[cfg(training)]
@@ -83,6 +84,9 @@ enum Command {
     /// Lets a restarted voter go ahead without voters that are gone for good. If its disk is not
     /// the one that it last ran with, acknowledged writes may be lost.
     ForceRecovery(admin::ForceRecovery),
+    /// Prints the rows of a table that a stopped worker's folder has, in COPY's text format. It is for a
+    /// table that cannot be read, because no replica has all of a staged write.
+    Salvage(salvage::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -110,6 +114,7 @@ fn run(command: Command) -> ExitCode {
         Command::Certs(certs) => certs.run(),
         Command::ReplaceVoter(replace) => block_on(1, replace.run()),
         Command::ForceRecovery(force) => block_on(1, force.run()),
+        Command::Salvage(salvage) => salvage.run(),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -4,6 +4,8 @@
 mod last_writes;
 #[path = "disks/log_copies.rs"]
 mod log_copies;
+#[path = "disks/lost_chunks.rs"]
+mod lost_chunks;
 #[path = "disks/set_aside.rs"]
 mod set_aside;
 

@@ -5,6 +5,7 @@
 //! start after any crash takes the newest directory that has no such file, and that one is whole.
 //! After a provisional wipe the current one has such a file too, and its predecessor is kept.
 
+mod checkpoints;
 mod database;
 mod directory;
 mod faults;
@@ -17,9 +18,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use rust_rocksdb::{Options, ReadOptions, WriteBatch, properties};
+use rust_rocksdb::{DB, Options, ReadOptions, WriteBatch, properties};
 use weir_store::engine::EngineError;
 
+pub use self::checkpoints::checkpoint_in;
 pub use self::database::Generation;
 pub use self::directory::has_store;
 use self::directory::{Directory, open_newest};
@@ -214,22 +216,8 @@ impl Generations {
         {
             return Ok(false);
         }
-        let (successor, mut options) = (self.create()?, ReadOptions::default());
-        options.set_total_order_seek(true);
-        options.fill_cache(false);
-        let mut rows = stopped.db.raw_iterator_opt(options);
-        rows.seek_to_first();
-        while rows.valid() {
-            let mut batch = WriteBatch::default();
-            while let Some((key, value)) =
-                rows.item().filter(|_| batch.size_in_bytes() < COPY_BATCH_BYTES)
-            {
-                batch.put(key, value);
-                rows.next();
-            }
-            successor.db.write_without_wal(&batch).map_err(engine_error)?;
-        }
-        rows.status().map_err(engine_error)?;
+        let successor = self.create()?;
+        copy_rows(&stopped.db, &successor.db)?;
         self.promote(successor).map(|()| true)
     }
 
@@ -257,6 +245,25 @@ impl Generations {
         }
         Ok(())
     }
+}
+
+fn copy_rows(from: &DB, to: &DB) -> Result<(), EngineError> {
+    let mut options = ReadOptions::default();
+    options.set_total_order_seek(true);
+    options.fill_cache(false);
+    let mut rows = from.raw_iterator_opt(options);
+    rows.seek_to_first();
+    while rows.valid() {
+        let mut batch = WriteBatch::default();
+        while let Some((key, value)) =
+            rows.item().filter(|_| batch.size_in_bytes() < COPY_BATCH_BYTES)
+        {
+            batch.put(key, value);
+            rows.next();
+        }
+        to.write_without_wal(&batch).map_err(engine_error)?;
+    }
+    rows.status().map_err(engine_error)
 }
 
 fn pause(error: &EngineError) {

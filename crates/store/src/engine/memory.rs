@@ -2,7 +2,7 @@
 //! loses every write since the last flush.
 
 use std::any::Any;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -23,6 +23,7 @@ struct Disk {
     written: Map,
     flushed: Map,
     successor: Option<Map>,
+    checkpoints: BTreeMap<u64, Map>,
     /// Shared with the snapshots, since damage reaches those already taken.
     damage: Arc<Mutex<Damage>>,
     /// After a provisional wipe, `flushed` is still the old store, and this is its damage.
@@ -79,7 +80,15 @@ impl MemoryEngine {
 
     /// Another disk that holds what has been flushed to this one, as a backup would.
     pub fn copy_of_disk(&self) -> Self {
-        let flushed = self.0.lock().flushed.clone();
+        Self::holding(self.0.lock().flushed.clone())
+    }
+
+    /// Another disk that holds one of its checkpoints.
+    pub fn copy_of_checkpoint(&self, name: u64) -> Self {
+        Self::holding(self.0.lock().checkpoints[&name].clone())
+    }
+
+    fn holding(flushed: Map) -> Self {
         Self(Arc::new(Mutex::new(Disk { written: flushed.clone(), flushed, ..Disk::default() })))
     }
 
@@ -209,6 +218,22 @@ impl Engine for MemoryEngine {
             Room::Tight => prefixes.is_empty(),
             Room::Reserve | Room::UsedUp(_) => false,
         }
+    }
+
+    fn checkpoint(&self, name: u64) -> Result<(), EngineError> {
+        let disk = &mut *self.0.lock();
+        disk.damage.lock().check_write()?;
+        disk.checkpoints.entry(name).or_insert_with(|| disk.written.clone());
+        Ok(())
+    }
+
+    fn checkpoints(&self) -> Result<Vec<u64>, EngineError> {
+        Ok(self.0.lock().checkpoints.keys().copied().collect())
+    }
+
+    fn remove_checkpoint(&self, name: u64) -> Result<(), EngineError> {
+        self.0.lock().checkpoints.remove(&name);
+        Ok(())
     }
 
     fn begin_successor(&self) -> Result<(), EngineError> {

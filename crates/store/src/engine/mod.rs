@@ -148,6 +148,13 @@ pub trait Engine: Send + Sync {
     fn scrub(&self, _from: &[u8], _bytes: usize) -> Result<Option<Vec<u8>>, EngineError> {
         Ok(None)
     }
+    /// Keeps durably what has been written so far, whatever becomes of the store, unless it has a checkpoint of that `name`.
+    /// It takes room only as the store changes.
+    fn checkpoint(&self, name: u64) -> Result<(), EngineError>;
+    /// Their names.
+    fn checkpoints(&self) -> Result<Vec<u64>, EngineError>;
+    /// Removes one.
+    fn remove_checkpoint(&self, name: u64) -> Result<(), EngineError>;
     /// Begins an empty store beside this one, which gets every write and parcel from now on too. No
     /// snapshot sees it, and it does not survive a crash. If it fails, it is abandoned.
     fn begin_successor(&self) -> Result<(), EngineError>;

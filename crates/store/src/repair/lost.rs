@@ -4,6 +4,7 @@
 //! after the load, like one that missed it. A short shard serves nothing while a peer may have a copy to give. Once none has,
 //! it serves again, and *owes* the indexes of the loaded table as if they were yet to be backfilled. A read of those is refused,
 //! unless it finds its row by the primary key. The debt ends with the table's rows, or when a replica returns that has them all.
+//! If only chunks of other indexes are lost, a backfill pays it.
 //!
 //! Both steps wait until every replica has answered, since one that is away may have the rows.
 

@@ -10,6 +10,7 @@
 //! is replaced in the same two ways, and the first stale one stays throughout. If no peer has a shard to give,
 //! the worker [starts again](until_stranded), from the stale store and the log.
 
+mod checkpoints;
 mod copy;
 mod lost;
 mod missed_load;
@@ -73,6 +74,7 @@ impl Wait {
 /// Runs for the life of the node.
 pub async fn run(replica: Arc<Replica>, server: Arc<Server>, backfills: Backfills) {
     tokio::spawn(used_up::watch(replica.clone()));
+    tokio::spawn(checkpoints::remove_needless(replica.clone()));
     let (mut rewrite, mut had_room) = (None, true);
     let mut wait = Wait::first();
     let mut inflow =

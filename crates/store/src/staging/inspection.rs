@@ -31,6 +31,8 @@ pub struct Inspection {
     parcel: Box<dyn Parcel>,
     /// How many chunks each shard has yet to show.
     missing: BTreeMap<ShardId, u64>,
+    /// How many that [have rows](Slot::has_rows) each has shown.
+    table_chunks: BTreeMap<ShardId, u64>,
     /// Slots of shards, in the order of the keys that they become, and how far the first has come.
     left: VecDeque<(usize, ShardId)>,
     current: Option<Part>,
@@ -54,6 +56,8 @@ pub struct Packed {
     pub parcel: Box<dyn Parcel>,
     /// The shards of which it has only some.
     pub short: Vec<ShardId>,
+    /// How many chunks that [have rows](Slot::has_rows) it has of each shard, if any.
+    pub table_chunks: BTreeMap<ShardId, u64>,
 }
 
 impl Inspection {
@@ -70,6 +74,7 @@ impl Inspection {
             number: 0,
             left: (0..manifest.slots.len()).flat_map(of_slot).collect(),
             missing: expected.into_iter().collect(),
+            table_chunks: BTreeMap::new(),
             checks: Arc::new(Mutex::new(Checks::new(manifest.clone(), engine.clone()))),
             engine: engine.clone(),
             sorters: sorters.clone(),
@@ -103,6 +108,7 @@ impl Inspection {
     /// Undoes a split, once neither has more to do.
     pub fn join(mut self, mut other: Inspection) -> Result<Inspection, EngineError> {
         self.missing.append(&mut other.missing);
+        self.table_chunks.append(&mut other.table_chunks);
         self.parcel.append(other.parcel).map(|()| self)
     }
 
@@ -140,7 +146,7 @@ impl Inspection {
     }
 
     pub fn packed(self) -> Packed {
-        Packed { short: self.short(), parcel: self.parcel }
+        Packed { short: self.short(), parcel: self.parcel, table_chunks: self.table_chunks }
     }
 
     fn begin(&self, slot: &Slot, shard: ShardId) -> Part {
@@ -180,6 +186,7 @@ impl Inspection {
             };
             *room = room.saturating_sub(1 + chunk.len() / BYTES_PER_RECORD);
             *missing = missing.checked_sub(1).expect("no chunk was made that was not counted");
+            *self.table_chunks.entry(shard).or_default() += u64::from(slot.has_rows());
             if !slot.is_reference() || part.check.is_some() {
                 outcome =
                     part.records.add((slot.layout.index, self.manifest.bucket(shard)), &chunk);

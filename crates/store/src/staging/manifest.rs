@@ -85,6 +85,11 @@ impl Slot {
         self.reference.is_some()
     }
 
+    /// Whether its records are the table's rows, from which a backfill can make those of any other index.
+    pub fn has_rows(&self) -> bool {
+        !self.is_reference() && self.layout.index == self.layout.primary
+    }
+
     /// Gives `entry` the key and the shards of its record for a loaded row, if it has one.
     pub fn locate(&self, (row, packed): (&[Value], &[u8]), count: u16, entry: &mut Entry) -> bool {
         if !self.is_reference() {

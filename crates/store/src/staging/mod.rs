@@ -33,9 +33,12 @@ use weir_cluster::MigrationId;
 use weir_net::Request;
 use weir_types::{Position, ShardId};
 
+pub use self::compression::decompress;
 pub use self::depot::Depot;
 pub use self::inspection::{Inspection, Packed};
-pub use self::manifest::{Breach, Manifest, Rule, chunk_key, chunk_label};
+pub use self::manifest::{
+    Breach, Manifest, REMOVAL, Rule, Slot, chunk_key, chunk_label, chunk_prefix,
+};
 pub use self::shipment::Shipment;
 pub use self::watch::Inspections;
 use crate::Bucket;

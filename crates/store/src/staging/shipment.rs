@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 use weir_cluster::{Absorption, ClusterState, MigrationId, Placement, WorkerId};
+use weir_format::Version as Format;
 use weir_log::Stream;
 use weir_net::{Endpoint, Host, Request};
 use weir_types::{Change, Error, HashSet, PackedRow, Result, Row, ShardId, SqlState};
@@ -58,8 +59,9 @@ pub struct Shipment {
     referred: HashSet<(u16, u128)>,
     flying: JoinSet<Result<()>>,
     lines: u64,
-    /// How many chunks have been made for each shard.
+    /// How many chunks have been made for each shard, and how many of those have rows of the table.
     chunks: Vec<u64>,
+    table_chunks: Vec<u64>,
     attempt: u32,
     began: Instant,
 }
@@ -90,6 +92,7 @@ impl Shipment {
                 shunned_until: Mutex::default(),
             }),
             chunks: vec![0; manifest.shard_count.into()],
+            table_chunks: vec![0; manifest.shard_count.into()],
             open: vec![Vec::new(); manifest.slots.len() * usize::from(manifest.shard_count)],
             ended: Vec::new(),
             boarding_bytes: 0,
@@ -195,14 +198,15 @@ impl Shipment {
                 continue;
             }
             if is_enough {
-                return Ok(Ok(self.absorption(placement, &vouched)));
+                return Ok(Ok(self.absorption(&head.state, &vouched)));
             }
             self.attempt += 1;
             self.carrier.pause(*deadline.get_or_insert(Instant::now() + PATIENCE)).await?;
         }
     }
 
-    fn absorption(&self, placement: &Placement, vouched: &Receipts) -> Absorption {
+    fn absorption(&self, state: &ClusterState, vouched: &Receipts) -> Absorption {
+        let placement = &state.placement;
         let replicas = placement
             .shards()
             .flat_map(|(shard, replicas)| replicas.iter().map(move |r| (shard, r.worker)));
@@ -213,6 +217,11 @@ impl Shipment {
             chunks: self.chunks.clone(),
             placement: placement.version,
             doubted: doubted.into_iter().collect(),
+            table_chunks: if state.format >= Format(4) {
+                self.table_chunks.clone()
+            } else {
+                vec![]
+            },
         }
     }
 
@@ -252,6 +261,7 @@ impl Shipment {
         if !chunk.is_empty() {
             self.ended.push((ShardId(shard as u16), (slot as u16, self.chunks[shard]), chunk));
             self.chunks[shard] += 1;
+            self.table_chunks[shard] += u64::from(self.manifest.slots[slot].has_rows());
         }
     }
 

@@ -14,7 +14,7 @@ use crate::holdings::Holding;
 use crate::inflow::Cursor;
 use crate::sorter::Part;
 use crate::staging::{
-    Inspection, Inspections, Manifest, Packed, Records, Unstaged, chunk_key, chunk_label,
+    Inspection, Inspections, Manifest, Packed, Records, Slot, Unstaged, chunk_key, chunk_label,
 };
 use crate::{Bucket, keys};
 
@@ -166,7 +166,7 @@ impl Writer {
     }
 
     /// What a load writes here. A shard that lacks any of that is no longer whole, and is copied over. What it has of the
-    /// table is right, and so is kept, unless the load is an edit.
+    /// table is right, and so is kept, unless the load is an edit of which it lacks rows. Then only a [checkpoint](super::checkpoints) keeps it.
     pub(super) fn absorb(
         &mut self,
         absorption: &Absorption,
@@ -184,14 +184,29 @@ impl Writer {
         unreadable.iter().for_each(|shard| chunks[usize::from(shard.0)] = 0);
         let pack = |writer: &mut Self| writer.pack(manifest.clone(), &chunks);
         let packed = inspected.map_or_else(|| self.until_packed(pack), Ok);
-        let Packed { parcel, short } =
+        let Packed { parcel, short, table_chunks } =
             packed.inspect_err(|error| self.suffer(error, Condition::Stale)).ok()?;
         let undivided =
             self.undivided(&manifest).filter(|it| absorption.chunks[usize::from(it.0)] > 0);
-        for shard in BTreeSet::from_iter(undivided.chain(short).chain(unreadable)) {
+        let undivided = BTreeSet::from_iter(undivided);
+        let missed = &undivided | &short.into_iter().chain(unreadable).collect();
+        let lacks_rows = |shard: &ShardId| {
+            let found = table_chunks.get(shard).unwrap_or(&0);
+            undivided.contains(shard)
+                || absorption.table_chunks.get(usize::from(shard.0)) != Some(found)
+        };
+        if manifest.is_edit {
+            self.checkpoint_for(&missed.iter().copied().filter(lacks_rows).collect());
+            (self.condition != Condition::Stale).then_some(())?;
+        }
+        for shard in missed {
             tracing::warn!(%shard, "a shard missed some of a load, and will be copied again");
-            self.copy_again(shard, self.left_without(&manifest, shard), batch);
-            for index in manifest.indexes().filter(|_| manifest.is_edit) {
+            let is_short =
+                |it: &&Slot| !it.is_reference() && (lacks_rows(&shard) || !it.has_rows());
+            let short =
+                Vec::from_iter(manifest.slots.iter().filter(is_short).map(|it| it.layout.index));
+            self.copy_again(shard, self.left_without(&short, shard), batch);
+            for &index in short.iter().filter(|_| manifest.is_edit) {
                 batch.push(Write::DeletePrefix(&keys::shard_prefix(index, self.bucket(shard))));
             }
         }
@@ -202,14 +217,14 @@ impl Writer {
         Some(parcel)
     }
 
-    /// What is left of a shard that has missed a `load`, once it has given up its backfills.
-    fn left_without(&self, load: &Manifest, shard: ShardId) -> Holding {
+    /// What is left of a shard that has missed entries of some `indexes`, once it has given up its backfills.
+    fn left_without(&self, indexes: &[IndexId], shard: ShardId) -> Holding {
         let mut short = match self.holdings.all().get(&shard) {
             Some(Holding::Whole) => BTreeSet::new(),
             Some(Holding::Short(_, indexes)) => indexes.clone(),
             _ => return Holding::Copying(Bytes::new()),
         };
-        short.extend(load.slots.iter().filter(|it| !it.is_reference()).map(|it| it.layout.index));
+        short.extend(indexes);
         short.extend(self.schema.ids().iter().filter(|&&it| self.intake.debts().lacks(it, shard)));
         Holding::Short(Bytes::new(), short)
     }

@@ -6,6 +6,7 @@
 
 mod bulk;
 mod changes;
+mod checkpoints;
 mod loads;
 mod rewrite;
 mod split;
@@ -63,6 +64,7 @@ pub struct Writer {
     rewritten_shard_count: u16,
     inspections: Inspections,
     unreadable: Option<loads::UnreadableLoad>,
+    checkpoints: BTreeSet<Position>,
     sorters: Sorters,
     written_keys: WrittenKeys,
     written: Option<Records>,
@@ -91,6 +93,7 @@ impl Writer {
             written.clone().unwrap_or_default();
         let Reached { position, time, .. } = reached;
         let writer = Self {
+            checkpoints: engine.checkpoints().into_iter().flatten().map(Position).collect(),
             sorters: Sorters::new(engine.clone()),
             engine,
             history,

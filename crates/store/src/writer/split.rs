@@ -1,5 +1,6 @@
 //! The writer's part in [splits](crate::split) of the shards.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -7,6 +8,7 @@ use weir_types::{IndexId, ShardId};
 
 use super::{Condition, Writer};
 use crate::engine::{Batch, Write};
+use crate::holdings::Holding;
 use crate::inflow::Cursors;
 use crate::split::Inheritance;
 use crate::staging::Manifest;
@@ -19,7 +21,7 @@ impl Writer {
         if counts.0 == counts.1 {
             return;
         }
-        let mut inheritance = Inheritance::default();
+        let (mut inheritance, mut given_up) = (Inheritance::default(), BTreeSet::new());
         for &index in self.schema.ids() {
             for (&shard, holding) in self.holdings.all() {
                 let (own, earlier) =
@@ -28,7 +30,11 @@ impl Writer {
                 for heir in shard.heirs(counts.0, counts.1).filter(|_| is_complete) {
                     inheritance.insert(index, heir, earlier.unwrap_or(own));
                 }
-                // Nobody has counted on a bucket that is only partly filled.
+                // Nobody has counted on a bucket that is only partly filled, unless that is all that a load has left.
+                let is_copy = matches!(holding, Holding::Copying(_));
+                if !is_complete && !is_copy && self.source_of(index) == Some(index) {
+                    given_up.insert(shard);
+                }
                 if !is_complete || earlier.is_some() {
                     batch.push(Write::DeletePrefix(&keys::shard_prefix(index, own)));
                 }
@@ -37,6 +43,7 @@ impl Writer {
         (self.inheritance, self.divided) = (Arc::new(inheritance), Default::default());
         self.holdings.split(counts, self.position);
         self.intake.split(counts, self.position);
+        self.checkpoint_for(&given_up);
         if let Some(stale) = &mut self.predecessor {
             *stale = stale.iter().flat_map(|shard| shard.heirs(counts.0, counts.1)).collect();
         }

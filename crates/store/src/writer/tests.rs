@@ -7,7 +7,7 @@ use weir_types::{Change, PackedRow, TableId, Type, Value};
 
 use super::*;
 use crate::engine::MemoryEngine;
-use crate::{abandoned, chunks};
+use crate::{Salvage, abandoned, chunks};
 
 const ROWS: usize = 100;
 /// The ids of tables. Each has a primary key with the next.
@@ -40,7 +40,11 @@ fn table(id: u32, derivation: Option<Derivation>) -> [Edit; 2] {
 impl Writer {
     /// The only replica of the only shard, with the tables `KEPT` and `LOADED`.
     fn with_tables() -> Self {
-        let (engine, address) = (Arc::new(MemoryEngine::default()), Address::from("w:1"));
+        Self::with_tables_on(MemoryEngine::default())
+    }
+
+    fn with_tables_on(engine: MemoryEngine) -> Self {
+        let (engine, address) = (Arc::new(engine), Address::from("w:1"));
         let mut writer = Writer::new(engine, Arc::default(), address.clone(), None);
         let replica = Replica { worker: WorkerId(0), serving: true, leaving: false, since: 0 };
         writer.obey(vec![Command::Init { id: 1, voters: vec![], workers: 1 }]);
@@ -78,7 +82,8 @@ impl Writer {
         let migration = Some(Migration { loads: Some(TableId(LOADED)), ..Migration::default() });
         self.obey(vec![Command::Declare { base: 0, edits: vec![], migration }]);
         let (id, chunks) = (MigrationId::declared_on(0), vec![1; self.shard_count().into()]);
-        let absorption = Absorption { id, chunks, placement: 0, doubted: vec![] };
+        let absorption =
+            Absorption { id, chunks, placement: 0, doubted: vec![], table_chunks: vec![] };
         let renewal = Command::Declare { base: 0, edits: vec![], migration: None };
         self.obey(vec![renewal, Command::Absorb(absorption)]);
         assert_eq!(self.progress().serving, []);
@@ -107,6 +112,27 @@ fn a_shard_that_misses_a_load_keeps_its_other_tables_whenever_it_splits() {
         let rows = writer.progress().serving.into_iter().map(|shard| writer.copied(shard, &[]).0);
         assert_eq!(rows.sum::<usize>(), (events.len() + 1) * ROWS);
     }
+}
+
+#[test]
+fn a_split_destroys_no_row_of_a_table_whose_load_no_replica_has() {
+    let engine = MemoryEngine::default();
+    let mut writer = Writer::with_tables_on(engine.clone());
+    let after = Some(PackedRow::pack(&[Value::Int(7)]));
+    let change = Change { table: TableId(LOADED), before: None, after };
+    writer.take(Entry { changes: [change].into_iter().collect(), ..Entry::default() });
+    writer.miss_a_load();
+    writer.adjust(Adjustment::Split);
+
+    let checkpoint = engine.copy_of_checkpoint(writer.position.0);
+    let (salvage, mut rows) = (Salvage::open(&checkpoint).unwrap(), Vec::new());
+    let table = salvage.state().catalog.table(TableId(LOADED)).unwrap();
+    let keep = |row| {
+        rows.push(row);
+        std::ops::ControlFlow::Continue(())
+    };
+    salvage.read((table, ShardId(0)), false, keep).unwrap();
+    assert_eq!(rows, [[Value::Int(7)].into()]);
 }
 
 fn add_computed_index(writer: &mut Writer, index: IndexId) {

@@ -106,7 +106,13 @@ fn the_log_stops_before_a_shard_moves_to_a_disk_that_is_lost() {
 #[test]
 fn the_log_stops_before_a_staged_write_until_a_store_says_that_it_has_the_rows() {
     let id = MigrationId::declared_on(1);
-    let load = Absorption { id, chunks: vec![3, 0], placement: 0, doubted: Vec::new() };
+    let load = Absorption {
+        id,
+        chunks: vec![3, 0],
+        placement: 0,
+        doubted: Vec::new(),
+        table_chunks: Vec::new(),
+    };
     let mut replay = replay(false, &[(30, Command::Absorb(load))]);
     let workers = [store(0, 20, 0), store(1, 20, 1)];
     assert_eq!((reach(&replay, &workers), replay.questions_for(&workers[0]).len()), (Some(29), 1));
