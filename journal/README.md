@@ -28,6 +28,8 @@ The first design for serving views ended after `3a4b18c`, whose `ARCHITECTURE.md
 - [a-cluster-of-hundreds](a-cluster-of-hundreds.md): a tree by zones, routing in place of lingering, and what grew with the square. **Partly superseded** by [links-that-batch](links-that-batch.md) and [one-hop](one-hop.md).
 - [links-that-batch](links-that-batch.md): one paced connection for each pair of workers, and budgets for what an overload multiplies.
 - [one-hop](one-hop.md): a forwarded read has no task or timer, is filled where it began, and a laggard loses only a share of its keys.
+- [venturing-a-fill](venturing-a-fill.md): why a read costs more on 16 workers, and which misses stay at their gateway.
+- [packets-to-clients](packets-to-clients.md): a busy worker sends a pipeline's replies in one packet.
 - [a-home-for-each-key](a-home-for-each-key.md): a gateway rents a cold key from its home, at its own position, and a few workers follow each seldom-read join. **Partly superseded** by [segments](segments.md).
 - [many-workers-on-one-machine](many-workers-on-one-machine.md): runs of 48 to 1,000 workers, and twelve costs that grew with the cluster or fed themselves.
 - [the-cost-of-a-cold-miss](the-cost-of-a-cold-miss.md): what a miss asks of other workers, why little of it can be spared, and when a home is hedged.

@@ -89,7 +89,7 @@ Forwarded reads, lookups and their replies share one connection for each pair of
 | makes over 16,000 sends a second | 4 ms |
 | is over 25% busy, and its links could make over 5,000 sends a second | A part of its usual round trip, which is half at 90% busy, and at most 16 ms |
 
-Both rates grow in proportion beyond four threads. The replies of a pipeline may also wait 1 ms for those behind them.
+Both rates grow in proportion beyond four threads. The replies of a pipeline [also wait for those behind them](packets-to-clients.md).
 
 These are counts for each read of the hard site on 16 workers, a minute from cold, in one run before 0.4.0. [Another entry](a-home-for-each-key.md) compares other policies.
 
