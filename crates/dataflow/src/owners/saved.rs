@@ -186,7 +186,7 @@ impl SavedKeys {
         }
         drop(history);
         let heads = Vec::from_iter(keys.iter().map(|key| (&key.range, &key.prefix)));
-        let allowance = Effort::for_heavy_key(keys.iter().map(|key| key.cost).sum()).cost;
+        let allowance = keys.iter().map(|key| Effort::for_heavy_key(key.cost).cost).sum::<u64>();
         catch_up(source, step, &heads, (undoing, first.time), allowance).await
     }
 }
