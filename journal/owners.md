@@ -65,7 +65,7 @@ The first test of a restart passed, and then recomputed a key on a busier machin
 
 - Preparing keys was [built again](preparing-heavy-keys.md), and now covers learned reads.
 - A key is found by its first list alone. One that fans out later, as from an account to its few topics and all their stories, is missed. Each statement scans those lists again.
-- Each key catches up by a flow of its own, with no far keys. A hundred rankings by topic each join all the writes since the checkpoint.
+- Each key caught up by a flow of its own, with no far keys. The keys of one shape [now share one](restoring-heavy-keys.md).
 - A `min` or a `max` whose value has gone since the checkpoint cannot be undone, and is computed again.
 - The times of first reads at a million accounts, after a creation, a crash and a restart, have not been measured.
 

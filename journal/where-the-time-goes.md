@@ -180,7 +180,7 @@ That lost the load's record of 280 s of its writes. We played the events again o
 - Some of its writes repeated earlier ones, and so changed nothing.
 
 The backfill took 418 s, having lost a worker on the way, so the cold view was never opened. All but one of the lost worker's shards were copied within 140 s, and the last was not done after 295 s. It may be that of the long NULL key.
-Read p99 was unchanged by the backfill and by the loss itself, and rose threefold while shards were copied and afterwards. `weir status` then said that reads of `profile_hits` kept failing. Neither has been diagnosed.
+Read p99 was unchanged by the backfill and by the loss itself, and rose threefold while shards were copied and afterwards. `weir status` then said that reads of `profile_hits` kept failing. Later entries diagnose [the copy](copying-a-large-shard.md), [those reads](a-minimum-that-many-share.md) and [the second restart](restoring-heavy-keys.md).
 
 The run took 245 core-hours, of which 75 went to loading.
 
