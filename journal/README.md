@@ -62,6 +62,7 @@ The first design for serving views ended after `3a4b18c`, whose `ARCHITECTURE.md
 - [narrow-indexes](narrow-indexes.md): what an index stores, what an account takes on disk, and the settings that were tried.
 - [sorted-files](sorted-files.md): loads, backfills and copies of shards are sorted outside the engine, and written once.
 - [bulk-at-full-size](bulk-at-full-size.md): what loads, backfills and copies would have met on 50 workers, and reads from a real disk.
+- [copying-a-large-shard](copying-a-large-shard.md): what bounded one shard's copy beside clients.
 - [splitting-shards](splitting-shards.md): the number of shards doubles at one entry, and the rows follow later.
 - [backing-up-in-shares](backing-up-in-shares.md): many sessions read one position, each from some of the shards.
 - [large-updates](large-updates.md): an `UPDATE` or a `DELETE` of millions of rows is staged as a load is.
@@ -76,12 +77,15 @@ The first design for serving views ended after `3a4b18c`, whose `ARCHITECTURE.md
 - [stored-tables](stored-tables.md): counts and rankings are hidden tables, changed in the same entry as the write, and what that costs beside two other designs. **Partly superseded** by [partial-state](partial-state.md).
 - [hints](hints.md): a write carries the lookups of its followers, who use several threads, and what did not make following cheaper. **Superseded** by [far-keys](far-keys.md).
 - [far-keys](far-keys.md): a write names the keys that it can reach, so that only their holders work on it; and where a plain write's time goes.
+- [patching-segments](patching-segments.md): edits of segments are prefetched in batches, and what a commit waits for at the peak.
 - [the-cost-of-following](the-cost-of-following.md): gates, floors and rent for each cell, and why many writes made following collapse. **Partly superseded** by [the-rule-of-upkeep](the-rule-of-upkeep.md) and [far-keys](far-keys.md).
 - [who-follows-an-operator](who-follows-an-operator.md): why late keys fed an overload, and the tolls and crews that spare most workers an operator. **Mostly superseded** by [the-rule-of-upkeep](the-rule-of-upkeep.md) and [owners](owners.md).
 - [the-rule-of-upkeep](the-rule-of-upkeep.md): each key is charged for its own changes, so following it never costs more than computing it again.
 - [owners](owners.md): one rule says who holds a key, and heavy keys have two owners and checkpoints.
 - [workers-apart](workers-apart.md): workers at different positions replay no changes for a read, so an overload does not feed itself; and what following costs.
 - [preparing-heavy-keys](preparing-heavy-keys.md): finding and computing them on all cores, hurrying those that readers wait for, and five causes of stalls.
+- [restoring-heavy-keys](restoring-heavy-keys.md): why checkpoints were lost under writes, and how keys catch up together.
+- [a-minimum-that-many-share](a-minimum-that-many-share.md): why reads of a `min` over counts kept failing.
 - [rankings-of-groups](rankings-of-groups.md): a ranking of a join's counts follows differences, with bounds on the groups that it does not list.
 - [layers-of-the-dataflow](layers-of-the-dataflow.md): the cache, the filler and the follower are separate types, and where segments, owners and links will plug in.
 - [keepers](keepers.md): a heavy key is computed once, and what followers' lookups cost without hints. **Superseded** by [owners](owners.md).
