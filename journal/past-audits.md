@@ -546,3 +546,38 @@ An independent audit recorded what clients sent and got back while nodes failed,
 
 A fault excuses any `57P03`, `40003` or `40001` until 5 s after the cluster is healthy. The audit has no large catalogs or crowds, no reads of the past and no backups to S3. Its runs are short, and earlier ones missed bugs that reading found.
 [Another entry](auditing-keys-in-place-and-the-past.md) has its other trials and findings.
+
+## Before release 0.4
+
+An independent audit ran these on the release build of `357442f2`, on a busy machine, with `--readers 3 --pause 0.03` and 90 to 240 s of load. They are all of its runs on that build. All but 5104 had `--rows 4000`, and only 5101 had the scenes, the lasting faults and a subscription.
+In 5101, 5102, 5104 and 5105, moved workers and swapped folders were among the first faults. **No write was lost or doubled, and no recorded read was wrong or stale.**
+
+| Seed | Flags | Workers; voters | Faults | Reads (of the past) | Writes | Promises broken |
+|---|---|--:|--:|--:|--:|---|
+| 5101 | | 6; 3 | 62 | 17,605 (348) | 9,826 | none |
+| 5102 | `--keeping churned` | 6; 3 | 18 | 4,850 (85) | 3,718 | none |
+| 5103 | 0.3, upgraded among a kill and two power losses | 6; 3 | 36 | 12,773 (195) | 7,623 | 30 and 67, only at workers that ran 0.3 |
+| 5104 | `--keeping mirrored`, 60,000 rows | 4; 3 | 12 | 5,930 (130) | 3,382 | none |
+| 5105 | | 6; 5 | 28 | 11,314 (253) | 5,875 | none |
+| 5106 | `--first outgrow`, no full disks or power loss | 6 to 18; 3 | 8 | 11,970 (325) | 5,886 | none |
+
+Seed 5103 failed, and was not run again. Each of its violations was matched with the release that its worker ran at that time:
+
+- **30,** 254 times: `42704` for `SET weir.as_of`. Release 0.3 has no such setting, and the audit asks every worker.
+- **67,** 6 times: [0.3's advisory lock beside DDL](bugs/new-advisory-lock-beside-a-change-of-schema.md). That trial got `40001` in 16 of 518 requests at 0.3, and in none of 462 at 0.4.
+
+Its format was raised only after the load's last fault, so it shows little of a cluster that has just been raised. It also shows a waste in the audit: `cut-off-changes` waited 30 s for each of its three trials of locks before it cut.
+
+Scripts tried the release's last changes, which the audit reaches seldom or never:
+
+| Tried | Against | Result |
+|---|---|---|
+| Ties of `min` and `max` in numerics, floats, `citext` and intervals, also of counts and sums, beside writes and 8 crashes | Python, at the same snapshot | 2,352 keys right |
+| Heavy keys of five views, restored together after 8 crashes of all workers | SQLite | 960 keys right, with 996 restored |
+| Each of three workers emptied in turn, with kills during its copy, under writes | A ledger | All 180,129 rows right, by both indexes |
+| A secondary index's chunk of a staged `UPDATE`, damaged on every replica | The rows before the damage | Healed by itself |
+| The manual's salvage, with 24 columns of many types, on three and four workers | Likewise | Every row came back, from the store or the checkpoint |
+| The same, with the workers killed instead of stopped | Likewise | **The last 60 writes were missing, with no warning** |
+
+The last is because a store is saved only now and then, and `weir salvage` reads no log. The manual now says to use SIGTERM, and to drop the foreign keys that would refuse the `TRUNCATE`.
+Two things are left. `weir salvage` does not say how far its store has come. And while a table waits to be salvaged, `weir status` advises that an index is being filled and that no worker should be stopped.
