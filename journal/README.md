@@ -211,6 +211,8 @@ The first design for serving views ended after `3a4b18c`, whose `ARCHITECTURE.md
 - [baseline](baseline.md): the first whole version beside PostgreSQL.
 - [figures-of-the-first-release](figures-of-the-first-release.md): every benchmark up to release 0.1, and what its fixes cost.
 - [earlier-figures](earlier-figures.md): runs between releases 0.1 and 0.2, which later ones have replaced.
+- [figures-before-0.4](figures-before-0.4.md): runs from release 0.2 until 0.4, many of them single and on a busy machine.
+- [figures-of-0.4](figures-of-0.4.md): how release 0.4 was measured, every run, and what was lost.
 - [raising-the-held-rate](raising-the-held-rate.md): holding against forwarding, what set the tail, and storm control. **Partly superseded** by [pulling-answers](pulling-answers.md).
 - [fill-on-the-hit](fill-on-the-hit.md): a miss is computed where it is looked up, and a statement's future was 67 KB.
 - [the-tail-of-the-site](the-tail-of-the-site.md): a wait for windows that no load explained, what a crash costs, and telling a storm from a burst.

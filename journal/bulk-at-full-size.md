@@ -24,7 +24,7 @@ Three workers of two threads on eight cores, 3 million rows, no other client, an
 | Three indexes | 384,000; 393,000 | 436,000 | 6.4; 7.2 | 4.3 |
 | Refilling a worker | 491,000 | 1,032,000 | 16.3 | 7.2 |
 
-The receiver went from 37 MB for a second of its processor to 93. Beside a writer only the refill [gained clearly](../docs/performance.md#loads-indexes-and-the-disk), and one `DELETE` of two took twice as long, for no known reason. A third was cut short by the limit on the run.
+The receiver went from 37 MB for a second of its processor to 93. Beside a writer only the refill [gained clearly](figures-before-0.4.md#loads-indexes-and-the-disk), and one `DELETE` of two took twice as long, for no known reason. A third was cut short by the limit on the run.
 
 **A wrong guess** was that a backfill's convoys would stay together if they waited for a worker that is storing its rows. On 50 real workers they fell apart all the same, since workers could group the indexes of one entry differently.
 

@@ -42,7 +42,7 @@ higher layers drop the unchanged columns from a row, so the connection is ours, 
 
 ## Measured
 
-`scripts/follow`, with everything on eight cores of a busy machine. These are the first runs, one each. [docs/performance.md](../docs/performance.md#following-postgresql) has the latest.
+`scripts/follow`, with everything on eight cores of a busy machine. These are the first runs, one each. [Later runs](figures-before-0.4.md#following-postgresql) have more.
 
 | The upstream | Commits a second | From commit to visible, p50 and p99, ms |
 |---|--:|--:|

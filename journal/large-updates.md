@@ -20,7 +20,7 @@ stay in the log, with its limits.
 
 ## Measured
 
-A million rows take about 10 s, and [another table's writes](../docs/performance.md#loads-indexes-and-the-disk) wait for under 20 ms. Workers of 128 MiB updated and deleted 150,000 rows, and peaked at 101 MiB.
+A million rows take about 10 s, and [another table's writes](figures-before-0.4.md#loads-indexes-and-the-disk) wait for under 20 ms. Workers of 128 MiB updated and deleted 150,000 rows, and peaked at 101 MiB.
 
 In 32 statements on 130,000 rows, 26 of them beside a worker that was killed, wiped or paused, or beside the killing of all, every index and view then showed the whole statement or none of it.
 The simulator's tables are too small to be staged in this way, so it does not cover this.

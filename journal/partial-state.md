@@ -47,7 +47,7 @@ The window time is now a function of the entry: its time, rounded down to 10 ms.
 
 ## What it costs
 
-`9af74a4d` has both designs, and `WEIR_PARTIAL=1` chooses this one. It has no keepers yet. These are single runs on a busy machine, by the commands in [performance.md](../docs/performance.md#views), with every answer checked.
+`9af74a4d` has both designs, and `WEIR_PARTIAL=1` chooses this one. It has no keepers yet. These are single runs on a busy machine, by the commands in [the figures of that time](figures-before-0.4.md#views), with every answer checked.
 
 | | Stored tables | Partial |
 |---|--:|--:|

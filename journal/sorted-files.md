@@ -15,7 +15,7 @@ The goal was 250,000 rows for a second of processor, on all nodes with three rep
 ## Measured
 
 Three workers of two threads and 2 GiB on eight reserved cores; 3 million rows of three `bigint`s and 30 hexadecimal digits. Processor time is that of all nodes until compactions have ended.
-One run each, with no other client. `scripts/bulk` is the same but for a writer beside it, to which the work yields, and gives [lower figures](../docs/performance.md#loads-indexes-and-the-disk).
+One run each, with no other client. `scripts/bulk` is the same but for a writer beside it, to which the work yields, and gives [lower figures](figures-before-0.4.md#loads-indexes-and-the-disk).
 
 | Rows for a second of processor | `COPY` | One index | Three indexes at once |
 |---|--:|--:|--:|

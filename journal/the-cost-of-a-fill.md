@@ -6,7 +6,7 @@
 whole site ran at a tenth of its speed for its first half minute. We timed the fills of each view, and profiled the hard 300-view site and the two merges.
 
 The figures here are from 8-core VMs whose speed drifts twofold within minutes, and on which a lookup in a large hash table takes about 0.5 µs. So shares of a profile and
-counts decided, and no step was timed on its own. [performance.md](../docs/performance.md) has the sum of them.
+counts decided, and no step was timed on its own. [The figures of that time](figures-before-0.4.md#fills-and-queries) have the sum of them.
 
 ## Rows on a stack
 

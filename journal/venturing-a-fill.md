@@ -5,7 +5,7 @@ Two runs that are compared ran at once, on the same six cores.
 
 ## Where sixteen workers differ from four
 
-At 500,000 accounts [a read takes 42 µs on four workers, and 85 to 107 on sixteen](../docs/performance.md#at-500000-accounts). This is sixteen at 200,000 accounts and 12,000 reads a second, two minutes after a start.
+At 500,000 accounts [a read takes 42 µs on four workers, and 85 to 107 on sixteen](figures-before-0.4.md#at-500000-accounts). This is sixteen at 200,000 accounts and 12,000 reads a second, two minutes after a start.
 
 | | Share | For a read |
 |---|--:|---|

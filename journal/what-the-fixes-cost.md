@@ -1,7 +1,7 @@
 # What the fixes since 0.2 cost
 
 The site's benchmark ran twice in turn with `7dcebcae`, three times each, on a quiet machine of 32 cores: `SYSTEMS=weir scripts/reach site --trials 4`. Nothing was tuned, and the build's profile is still that of 0.2.
-[The manual](../docs/performance.md#the-whole-site) has the second comparison, at `5430f5d0`. This is the first.
+[The figures of that time](figures-before-0.4.md#the-whole-site) have the second comparison, at `5430f5d0`. This is the first.
 
 | | `4e9e30e1` | Release 0.2 |
 |---|--:|--:|
