@@ -49,7 +49,7 @@ a guessed allowance for its clock. While a clock is set wrong only the shared pr
 Trials beside those runs found no wrong answer either: restored checkpoints across eight kinds of change, 44,916 reads of mirrored groups and 45,900 queries beside sparse indexes and DDL, both against PostgreSQL, and far keys under racing writes on six workers.
 They did find that the hint of `restore --table` made a table whose generated columns stayed NULL.
 
-A later search found four more. Each was a test that took for granted something which the clock decides.
+A later search found five more. Each was a test that took for granted something which the clock decides.
 
 | Test | Failed | Cause | Mended by |
 |---|--:|---|---|
@@ -57,6 +57,7 @@ A later search found four more. Each was a test that took for granted something 
 | The hot set, in `memory.rs` | 4 of 15 | On busy cores a segment was loaded while the hot keys were first read. It was later dropped for room, and the answers that rested on it went too | Allowing for as many answers as segments had served lookups, which is mostly none. None of 16 failed |
 | A disk that another program fills, in `disks.rs` | 3 of 46 | It took a compaction's files for the store's reserve, and filled the disk before the last rows were applied | Reading all rows, and measuring the reserve's file. None of 60 failed |
 | A restart under writes, in `warming.rs` | 3 of 38, with stalls | The donor's segments were loaded during its first reads, so it had too few cells to give, however often its peer restarted | Counting in files, and checking the answers both ways. None of 60 failed |
+| A costly view, in `watching/monitoring.rs` | 2 of 40 | It clicked a heading while the dashboard's first figures pushed the table down. They have a link to another page, which the click seems to have met | Waiting for the rows first. None of 160 failed |
 
 The first shows that a busy machine is not enough for such a search: run the tests at a high priority too. For the second we first blamed the eviction of answers, but their cache never shrank.
 It leaves a cost in the product: a hit counts as no use of the segment beneath its answer, so a worker that is short of memory may compute a hot answer again.

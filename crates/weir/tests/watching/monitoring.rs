@@ -64,6 +64,8 @@ fn a_planted_costly_view_tops_the_list() {
     let browser = Browser::start().unwrap();
     browser.open(&format!("http://{}/", cluster.voters[0].http()));
     browser.wait("#views th:nth-child(6)", |titles| titles == ["Write cost"]);
+    // The first figures push the table down, and a click that met them would leave this page.
+    browser.wait("#views td:first-child", |names| names.len() == 4);
     browser.click("#views th:nth-child(6) button");
     browser.wait("#views td:first-child", |names| {
         busy();
