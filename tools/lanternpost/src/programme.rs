@@ -30,8 +30,8 @@ pub struct Programme {
     /// Backfills a new index of the votes from this second on, and then adds the cold view.
     #[arg(long, value_name = "SECOND")]
     backfill_at: Option<f64>,
-    /// Opens the cold view at this second, or as soon after it as the view exists.
-    #[arg(long, value_name = "SECOND", requires = "backfill_at")]
+    /// Opens the cold view at this second, or as soon after it as the view exists. With no backfill, it adds the view then.
+    #[arg(long, value_name = "SECOND")]
     storm_at: Option<f64>,
     /// The storm's reads per second, over all parts. Nearly all are of keys never read before.
     #[arg(long, default_value_t = 100_000.0)]
@@ -75,12 +75,16 @@ impl FromStr for Cue {
 impl Programme {
     /// Whether nothing is to happen.
     pub fn is_empty(&self) -> bool {
-        self.backfill_at.is_none() && self.overload_at.is_none() && self.events.is_empty()
+        self.view_at().is_none() && self.overload_at.is_none() && self.events.is_empty()
+    }
+
+    fn view_at(&self) -> Option<f64> {
+        self.backfill_at.or(self.storm_at)
     }
 
     /// Removes the view and the index that it will make, if an earlier run has left them.
     pub fn prepare(&self, load: &Load) -> Result<()> {
-        if load.part.is_first() && self.backfill_at.is_some() {
+        if load.part.is_first() && self.view_at().is_some() {
             load.target.remove_view(&View::cold())?;
             load.target.execute_all(&[DROP_INDEX.to_owned()])?;
         }
@@ -109,13 +113,14 @@ impl Programme {
 
     fn open_view(&self, scene: &Scene, leads: bool) -> Option<()> {
         let view = View::cold();
-        scene.wait_until(self.backfill_at?).then_some(())?;
+        scene.wait_until(self.view_at()?).then_some(())?;
         if leads {
-            let backfill = || {
-                scene.target().execute_all(&[NEW_INDEX.to_owned()])?;
+            let index = self.backfill_at.map(|_| NEW_INDEX.to_owned());
+            let add = || {
+                scene.target().execute_all(index.as_slice())?;
                 scene.target().create_view(&view)
             };
-            scene.act("backfill", backfill).ok()?;
+            scene.act(if index.is_some() { "backfill" } else { "new view" }, add).ok()?;
         }
         scene.wait_until(self.storm_at?).then_some(())?;
         // No story has the key 0, so asking for it warms nothing.
