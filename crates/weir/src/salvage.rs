@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
+use weir_log::FolderMark;
 use weir_plan::{Catalog, Table};
 use weir_store::Salvage;
 use weir_store_rocks::{RocksEngine, checkpoint_in, has_store};
@@ -33,6 +34,9 @@ pub struct Arguments {
     /// Applies what the checkpoint has of the staged UPDATE or DELETE. Any row that this leaves as it was may be out of date.
     #[arg(long, requires = "checkpoint")]
     edited: bool,
+    /// Reads the store of a worker that did not stop cleanly, although that may lack its last writes.
+    #[arg(long, conflicts_with = "checkpoint")]
+    crashed: bool,
 }
 
 impl Arguments {
@@ -41,6 +45,13 @@ impl Arguments {
         let root = self.checkpoint.map_or(store.clone(), |name| checkpoint_in(&store, name));
         ensure!(has_store(&root)?, "there is no store in {}", root.display());
         let _folder = Folder::lock(&self.dir)?;
+        ensure!(
+            self.checkpoint.is_some()
+                || self.crashed
+                || FolderMark::has_stopped_cleanly(&self.dir)?,
+            "this worker did not stop cleanly, so its store may lack its last writes. Start it, let it catch up, \
+             and stop it with SIGTERM. If it cannot run, add --crashed"
+        );
         let engine = RocksEngine::open(root, MEMORY_BYTES)?;
         let salvage = Salvage::open(&engine)?;
         let table = find(&salvage.state().catalog, &self.table)?;

@@ -154,6 +154,11 @@ impl FolderMark {
         mark.is_ok_and(|mark| mark.is_none_or(|mark| !mark.is_copy))
     }
 
+    /// Whether the last worker in `directory` saved all that it had received when it stopped.
+    pub fn has_stopped_cleanly(directory: &Path) -> io::Result<bool> {
+        Ok(MarkFiles::within(directory).read(CLEAN_STOP)?.is_some())
+    }
+
     pub(crate) fn provenance(&self) -> Provenance {
         self.known.lock().provenance
     }

@@ -102,9 +102,10 @@ fn a_lost_chunk_of_an_update_destroys_no_other_row_and_none_is_served_as_it_was(
     let worker = &mut cluster.workers[2];
     assert!(String::from_utf8(salvage(worker, &[]).stderr).unwrap().contains("is in use"));
     worker.kill().unwrap();
+    assert!(String::from_utf8(salvage(worker, &[]).stderr).unwrap().contains("not stop cleanly"));
     let [position] = &checkpoints(worker)[..] else { panic!("it has kept no old rows") };
     let [current, old, edited] =
-        [&[][..], &["--checkpoint", position], &["--checkpoint", position, "--edited"]]
+        [&["--crashed"][..], &["--checkpoint", position], &["--checkpoint", position, "--edited"]]
             .map(|flags| salvage(worker, flags))
             .map(|it| Some(it.stdout).filter(|_| it.status.success()).expect("it can be read"));
     assert!(by_id(&old) == by_id(&before));
@@ -166,4 +167,14 @@ fn a_worker_that_has_missed_an_update_keeps_no_old_rows_once_its_peers_have_the_
     wait_for_log(&cluster.workers[2], "keeping old rows");
     cluster.wait_healthy().unwrap();
     wait_for_no_checkpoint(&cluster);
+
+    // A clean stop saves even the last write.
+    let worker = &mut cluster.workers[2];
+    let late = "UPDATE items SET tag = 'late' WHERE id = 1";
+    let mut client = wait_for("a connection", || worker.connect()).unwrap();
+    wait_for("the last write", || Ok(client.batch_execute(late)?)).unwrap();
+    let rows = copy_out(&mut client);
+    drop(client);
+    worker.stop().unwrap();
+    assert!(by_id(&salvage(worker, &[]).stdout) == by_id(&rows));
 }
