@@ -28,7 +28,12 @@ struct Site {
 impl Site {
     /// One worker holds every shard and every key, so no node could have more to hold.
     fn start() -> Site {
+        Site::start_keeping(None)
+    }
+
+    fn start_keeping(keeping: Option<&str>) -> Site {
         let options = Options {
+            keeping: keeping.map(Into::into),
             memory: format!("{MEMORY_MIB}MiB"),
             view_memory: Some("1GiB".to_owned()),
             voters: 1,
@@ -99,9 +104,19 @@ fn text_rows(client: &mut Client, sql: &str) -> Vec<String> {
 
 #[test]
 fn reading_every_key_and_scanning_every_row_stay_within_memory_and_spare_the_hot_set() {
+    let (lost, on_segments) = hot_answers_lost(Site::start());
+    assert!(lost <= on_segments, "{lost} hot answers are lost, and {on_segments} had segments");
+}
+
+#[test]
+fn with_rows_in_files_the_whole_hot_set_is_spared() {
+    assert_eq!(hot_answers_lost(Site::start_keeping(Some("filed"))), (0, 0));
+}
+
+/// Reads every key and scans every row. Also gives the lookups that segments had served for the hot answers.
+fn hot_answers_lost(mut site: Site) -> (u64, u64) {
     const STORIES: i64 = 150_000;
     const HOT: std::ops::Range<i64> = 0..500;
-    let mut site = Site::start();
     site.run(STORY_VOTES);
     site.add_stories(STORIES);
     site.assert_within_memory("loading");
@@ -131,8 +146,7 @@ fn reading_every_key_and_scanning_every_row_stay_within_memory_and_spare_the_hot
 
     let misses = site.metric("weir_view_misses_total");
     read_stories(&mut site.client, HOT);
-    let lost = site.metric("weir_view_misses_total") - misses;
-    assert!(lost <= on_segments, "{lost} hot answers are lost, and {on_segments} had segments");
+    (site.metric("weir_view_misses_total") - misses, on_segments)
 }
 
 #[test]
