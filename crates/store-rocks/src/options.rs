@@ -32,8 +32,6 @@ pub const BLOCK_BYTES: u64 = 8 << 10;
 /// to write a file. That takes twice as long, for an eighth fewer bytes, which are read as quickly. See `journal/cold-reads.md`.
 pub const LARGE_STORE_BYTES: u64 = 1024 * MIB;
 const DENSE_LEVEL: i32 = 4;
-/// To RocksDB, this stands for the level that each method has by default.
-const DEFAULT_LEVEL: i32 = 32767;
 
 /// Sizes that are smaller on a small disk, so that a compaction fits in its reserve. See [`crate::tombstones`].
 #[derive(Clone, Copy)]
@@ -149,12 +147,6 @@ pub fn for_parcel(usual: &Options, stored_bytes: u64) -> Options {
         options.set_compression_options(-14, DENSE_LEVEL, 0, 0);
     }
     options
-}
-
-/// Undoes that.
-pub fn compress_quickly(options: &mut Options) {
-    options.set_compression_type(DBCompressionType::Lz4);
-    options.set_compression_options(-14, DEFAULT_LEVEL, 0, 0);
 }
 
 /// Has compactions into the last level compress as [parcels](for_parcel) do. It takes effect even if the disk refuses

@@ -11,7 +11,6 @@ use rust_rocksdb::{FlushOptions, IngestExternalFileOptions, Options, SstFileWrit
 use weir_store::engine::{Batch, EngineError, Parcel, Write};
 
 use super::level_zero::LevelZero;
-use super::options::compress_quickly;
 use super::ticks::{Header, header_of};
 use super::{Generation, Generations, LEVELS, end_of, engine_error};
 
@@ -182,10 +181,6 @@ impl RocksParcel {
 }
 
 impl Parcel for RocksParcel {
-    fn hurry(&mut self) {
-        compress_quickly(&mut self.options);
-    }
-
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), EngineError> {
         self.note(key);
         self.has_large_value |= value.len() > self.large_value_bytes;

@@ -55,8 +55,6 @@ pub struct Server {
     disk_threads: Threads,
     /// For background work, which waits behind no client's read and holds none up.
     idle_threads: Threads,
-    /// For the pages of shards that lack a replica. Their askers keep to a pace.
-    repair_threads: Threads,
     /// For the large values that selections compute, and for the pages that this worker's calls gather.
     pub memory: weir_types::Budget,
     /// The peers' requests that are waiting. Dropping a sender ends its request.
@@ -106,7 +104,6 @@ impl Server {
             threads: Threads::new(&host, threads + 1),
             disk_threads: Threads::new(&host, DISK_THREADS),
             idle_threads: Threads::idle(&host, threads + 1),
-            repair_threads: Threads::new(&host, threads + 1),
             memory,
             waiting: Mutex::default(),
             corruption: Mutex::default(),
@@ -266,18 +263,12 @@ impl Server {
         })
     }
 
-    /// A shard has one page being read at a time. So one that `lacks_replica` does not wait for idle time, behind backfills.
-    pub async fn copy_page(
-        self: Arc<Self>,
-        request: CopyPage,
-        lacks_replica: bool,
-    ) -> Result<RawPage, Declined> {
-        let threads = if lacks_replica { &self.repair_threads } else { &self.idle_threads };
+    pub async fn copy_page(self: Arc<Self>, request: CopyPage) -> Result<RawPage, Declined> {
         let CopyPage { at, shard, from, full_bytes, max_bytes, since } = request;
         let version = self.version(at).await?;
         let read = move |version: &Version| version.raw_page(shard, &from, full_bytes);
         let mut page = match since {
-            Some(_) => self.in_background(threads, version, read).await?,
+            Some(_) => self.in_idle_time(version, read).await?,
             // It is for a damaged store.
             None => {
                 let page = self.in_turn((&self.threads, Priority::Miss), move |_| read(&version));
@@ -285,7 +276,7 @@ impl Server {
             }
         };
         if let Some(since) = since {
-            self.skip_newer_rows(threads, (since, at), &mut page.resume).await;
+            self.skip_newer_rows((since, at), &mut page.resume).await;
         }
         self.rows_sent.inc_by(page.rows());
         match max_bytes {
@@ -313,8 +304,8 @@ impl Server {
         let version = self.version(at).await?;
         version.is_complete(part).then_some(()).ok_or(Declined::NotHeld)?;
         let read = move |version: &Version| Ok(RawPage::of(&*version.rows, part, &from)?);
-        let mut page = self.in_background(&self.idle_threads, version, read).await?;
-        self.skip_newer_rows(&self.idle_threads, (since, at), &mut page.resume).await;
+        let mut page = self.in_idle_time(version, read).await?;
+        self.skip_newer_rows((since, at), &mut page.resume).await;
         Ok(page)
     }
 
@@ -327,7 +318,7 @@ impl Server {
     ) -> Option<LongLists> {
         (self.history.wait_for(at, PATIENCE).await.err() != Some(Absent::Behind)).then_some(())?;
         let read = move |version: &Version| version.long_lists(search, resume.as_deref());
-        self.in_background(&self.idle_threads, self.history.latest().1, read).await.ok()
+        self.in_idle_time(self.history.latest().1, read).await.ok()
     }
 
     /// Reads a page for a backfill at the last position: one of `shared_bytes` for every shard, or else one for the asker's.
@@ -345,9 +336,8 @@ impl Server {
                 |shard| shared_bytes.is_some() || pull.shards.binary_search(&shard).is_ok();
             version.rows_for(at, &pull, shared_bytes.unwrap_or(PAGE_BYTES), wanted)
         };
-        let mut rows = self.in_background(&self.idle_threads, version, read).await?;
-        let baseline = self.skip_newer_rows(&self.idle_threads, (since, at), &mut rows.resume);
-        rows.baseline = baseline.await.unwrap_or(at);
+        let mut rows = self.in_idle_time(version, read).await?;
+        rows.baseline = self.skip_newer_rows((since, at), &mut rows.resume).await.unwrap_or(at);
         self.rows_pulled.inc_by(rows.scanned);
         Ok(rows)
     }
@@ -355,7 +345,6 @@ impl Server {
     /// Moves `resume` on to the next row of a [baseline](History::baseline), and gives the position of that, if there is one.
     async fn skip_newer_rows(
         self: &Arc<Self>,
-        threads: &Threads,
         positions: (Position, Position),
         resume: &mut Option<Bytes>,
     ) -> Option<Position> {
@@ -371,20 +360,20 @@ impl Server {
             })?;
             Ok(next)
         };
-        *resume = Some(self.in_background(threads, baseline, seek).await.ok()?.into());
+        *resume = Some(self.in_idle_time(baseline, seek).await.ok()?.into());
         Some(position)
     }
 
     /// `read` must not use the history, whose lock the stream takes.
-    async fn in_background<T: Send + 'static>(
+    async fn in_idle_time<T: Send + 'static>(
         self: &Arc<Self>,
-        threads: &Threads,
         version: Arc<Version>,
         read: impl FnOnce(&Version) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Declined> {
         // To release a snapshot takes the engine's lock, so the version comes back.
         let read = move |_: &Self| (read(&version), version);
-        let (outcome, _version) = self.in_turn((threads, Priority::Backfill), read).await?;
+        let (outcome, _version) =
+            self.in_turn((&self.idle_threads, Priority::Backfill), read).await?;
         outcome.map_err(|error| self.decline(error))
     }
 

@@ -168,13 +168,8 @@ fn serve(endpoint: &Endpoint, server: &Arc<Server>, replica: &Replica) {
         reader.withdraw(id);
         std::future::ready(())
     });
-    let (reader, stream) = (server.clone(), replica.stream.clone());
-    endpoint.serve(move |request: CopyPage| {
-        let placement = &stream.head().state.placement;
-        let lacks_replica =
-            placement.live_replicas(request.shard).count() < placement.replication();
-        reader.clone().copy_page(request, lacks_replica)
-    });
+    let reader = server.clone();
+    endpoint.serve(move |request: CopyPage| reader.clone().copy_page(request));
     let reader = server.clone();
     endpoint.serve(move |request: CopyLists| reader.clone().copy_lists(request));
     let forecast = server.segments.forecast.clone();

@@ -29,8 +29,6 @@ pub struct Effort {
     pub threads: usize,
     /// A shard of an index that has so many bytes gets files of its own.
     pub file_bytes: u64,
-    /// Whether its time is dearer than its size.
-    pub is_hurried: bool,
 }
 
 impl Backfills {
@@ -47,7 +45,6 @@ impl Backfills {
         Effort {
             threads: worthwhile.min(cores).max(1),
             file_bytes: if is_idle { limits.file_bytes } else { u64::MAX },
-            is_hurried: is_urgent && !is_idle,
         }
     }
 

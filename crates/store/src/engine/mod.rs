@@ -180,8 +180,6 @@ pub trait Engine: Send + Sync {
 /// Any number of rows that are made ready aside, to be added to an engine in a moment. Until then
 /// no snapshot sees them, and they do not survive a crash or a wipe.
 pub trait Parcel: Any + Send {
-    /// Has it spend less time on compressing the rows that are to come.
-    fn hurry(&mut self) {}
     /// Adds a key that is above all the others of its layer.
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), EngineError>;
     /// Removes such a key.

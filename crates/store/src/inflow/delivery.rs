@@ -124,17 +124,12 @@ async fn by_parcel(
     };
     let (engine, overtaken) = (&pace.replica().engine, Arc::new(overtaken));
     let effort = pace.effort(rows.bytes(), matches!(purpose, Purpose::Copy));
-    let parcel = || {
-        let mut parcel = engine.parcel();
-        effort.is_hurried.then(|| parcel.hurry());
-        parcel
-    };
     let begin = |rows: Sorter| Packing {
         parts: rows.parts().map(|(part, bytes)| (part, bytes >= effort.file_bytes)).collect(),
         rows,
         overtaken: (overtaken.clone(), overtaken.sequel()),
         engine: engine.clone(),
-        parcel: parcel(),
+        parcel: engine.parcel(),
         late: BTreeSet::new(),
         last_put: vec![0; keys::HEADER],
     };

@@ -4,8 +4,8 @@
 //! [delivered](delivery) as sorted files, so that a row is written once, and not to a memtable and then to each level.
 //! The same write moves their cursors. Until then a crash, or the loss of a shard, costs only the work.
 //!
-//! A backfill gathers its next pages during a delivery, since other workers share those and would wait too. So does a copy, whose
-//! pages come one after another. They go on from that delivery's cursors, so they are delivered only after it, and are lost if it fails.
+//! A backfill gathers its next pages during a delivery, since other workers share those and would wait too. They go on from that
+//! delivery's cursors, so they are delivered only after it, and are lost if it fails.
 //!
 //! # Why the rows are current
 //!
@@ -36,8 +36,6 @@ use crate::writer::Writer;
 const MAX_GATHERING: Duration = Duration::from_secs(300);
 /// How long a shard that has been copied waits for the others' rows.
 const MAX_WAIT_OF_SHARD: Duration = Duration::from_secs(5);
-/// A copy's rows come in order, so to gather more would spare no merging. They are packed while the next are read.
-const MAX_COPIED_BYTES: u64 = 512 << 20;
 /// What is gathered takes its room on the disk twice, and may have this part of what is free. All inflows together may have the next.
 const DISK_SHARE: u64 = 8;
 const DISK_SHARE_OF_ALL: u64 = 4;
@@ -216,10 +214,6 @@ impl Inflow {
             return false;
         };
         let limits = replica.engine.bulk_limits();
-        let most_bytes = match self.purpose {
-            Purpose::Copy => limits.gathered_bytes.min(MAX_COPIED_BYTES),
-            Purpose::Backfill(_) | Purpose::Division(_) => limits.gathered_bytes,
-        };
         let gathered = self.gathered.get_or_insert_with(|| Gathered {
             rows: writer.sorter(),
             cursors: Cursors::new(),
@@ -230,7 +224,7 @@ impl Inflow {
                 hashes: HashSet::default(),
                 most: limits.memory_bytes.clamp(1 << 20, 64 << 20) / HASH_BYTES / 2,
             },
-            most_bytes: most_bytes.min(room / DISK_SHARE) >> self.losses,
+            most_bytes: limits.gathered_bytes.min(room / DISK_SHARE) >> self.losses,
             most_bytes_of_all: room / DISK_SHARE_OF_ALL,
             next_report: Instant::now(),
             due: Instant::now() + MAX_GATHERING / (1 << self.losses.min(16)),
@@ -277,19 +271,13 @@ impl Inflow {
             Purpose::Backfill(_) => Sorter::add,
             Purpose::Copy | Purpose::Division(_) => Sorter::add_in_order,
         };
-        let pile = move || {
+        let pile = backfills.replica().host.when_idle(move || {
             let piled = chunks.iter().try_for_each(|(shard, index, it)| {
                 add(&mut gathered.rows, (index, Bucket::of(shard, count)), it)
             });
             piled.map(|()| gathered)
-        };
-        let host = &backfills.replica().host;
-        let piled = match self.purpose {
-            // This only spills them, and copies have a pace of their own.
-            Purpose::Copy => host.blocking(pile).await,
-            _ => self.rest.after(&backfills, host.when_idle(pile)).await,
-        };
-        match piled {
+        });
+        match self.rest.after(&backfills, pile).await {
             Ok(gathered) => self.gathered = Some(gathered),
             Err(error) => {
                 tracing::warn!(%error, "could not sort some rows, which will be read again");
@@ -306,7 +294,7 @@ impl Inflow {
         if self.gathered.as_ref().is_some_and(|it| it.is_full() || Instant::now() >= it.due) {
             self.begin_delivery().await;
             // On a disk that is nearly full, the next pages would take the room that this delivery needs.
-            if matches!(self.purpose, Purpose::Division(_))
+            if !matches!(self.purpose, Purpose::Backfill(_))
                 || !self.backfills.replica().has_ample_room().await
             {
                 self.await_delivery().await;

@@ -4,8 +4,6 @@
 //! is read at the position that this worker has reached. So no snapshot is held for long, any replica can
 //! give the next page, and a restart resumes from the last that the [inflow](crate::inflow) has stored.
 //!
-//! Only a page tells where the next one starts. While no other shard wants the room, that is read while this is stored.
-//!
 //! What is copied must be written to a disk that clients' reads, and perhaps a
 //! voter's fsyncs, are waiting for. So while there are clients, copies yield as backfills do.
 
@@ -15,7 +13,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::join;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -101,11 +98,14 @@ async fn copy(
         slots.acquire_many(FULL_PAGE_SLOTS as u32).await.expect("the semaphore is never closed")
     };
     let mut room = full_room().await;
-    let full_bytes = full_page_bytes(backfills);
+    let limits = replica.engine.bulk_limits();
+    let in_flight = backfills.cores().min(limits.threads) * CONCURRENT_COPIES;
+    let full_bytes =
+        (limits.memory_bytes / MEMORY_SHARE / in_flight).clamp(PAGE_BYTES, MAX_PAGE_BYTES);
     let peers = peers(replica, shard);
     // How many peers in a row have given nothing. Each may be damaged in another place. An index that
     // one lacks is done without, and filled later, only when none of them has given it.
-    let (mut failures, mut taken, mut ahead) = (0, None, None::<(CopyPage, RawPage, _)>);
+    let (mut failures, mut taken) = (0, None);
     for peer in peers.iter().cycle() {
         while failures < 2 * peers.len() {
             if !replica.has_spare_room().await {
@@ -121,26 +121,16 @@ async fn copy(
             {
                 return;
             }
-            let request = |at, from, max_bytes| CopyPage {
+            let max_bytes = (room.num_permits() == 1).then_some(SLOT_BYTES);
+            let request = CopyPage {
                 at,
                 shard,
-                from,
+                from: from.clone(),
                 since: Some(since),
                 full_bytes,
                 max_bytes,
             };
-            let is_next = |it: &CopyPage| it.from == from && it.since == Some(since);
-            let (at, reply) = match ahead.take().filter(|(request, ..)| is_next(request)) {
-                Some((request, page, its_room)) => {
-                    room = its_room;
-                    (request.at, Ok(Ok(page)))
-                }
-                None => {
-                    let max_bytes = (room.num_permits() == 1).then_some(SLOT_BYTES);
-                    let request = request(at, from.clone(), max_bytes);
-                    (at, replica.endpoint.call(peer, request, CALL_TIMEOUT).await)
-                }
-            };
+            let reply = replica.endpoint.call(peer, request, CALL_TIMEOUT).await;
             let is_withheld = matches!(reply, Ok(Err(Declined::NeedsRoom(_))));
             let mut page = reply.ok().and_then(Result::ok);
             if failures < peers.len() {
@@ -154,23 +144,18 @@ async fn copy(
             let Some(page) = page else { break };
             let (rows, bytes, RawPage { chunks, lacking, resume }) =
                 (page.rows(), page.bytes(), page);
-            // The margin spares pages of about a slot from being read twice.
-            let is_small = bytes <= SLOT_BYTES / 2;
-            let next = resume.as_deref().filter(|_| !is_small).map(Bytes::copy_from_slice);
-            let read_ahead = async {
-                let (from, room) = (next?, slots.try_acquire_many(FULL_PAGE_SLOTS as u32).ok()?);
-                let request = request(replica.writer.lock().await.written_keys()?.0, from, None);
-                Some((request.clone(), ask(replica, peer, request).await?, room))
-            };
             let end = Cursor { resume, lacking, scanned: 0 };
             let page = Page { at, baseline: since, shard, from: from.clone(), chunks, end };
-            let store = store(page, (rows, began), (backfills, inflow));
-            let (read, is_taken) = join(read_ahead, store).await;
-            if !is_taken {
+            if !inflow.lock().await.add(page, Duration::ZERO).await {
                 break;
             }
-            (failures, taken, ahead) = (0, Some(from), read);
-            if is_small {
+            (failures, taken) = (0, Some(from));
+            replica.rows_copied.inc_by(rows);
+            if replica.stream.head().state.placement.live_replicas(shard).count() > 1 {
+                yield_to_clients(backfills, began, bytes).await;
+            }
+            // The margin spares pages of about a slot from being read twice.
+            if bytes <= SLOT_BYTES / 2 {
                 drop(room.split(room.num_permits() - 1));
             }
         }
@@ -179,29 +164,6 @@ async fn copy(
             return;
         }
     }
-}
-
-fn full_page_bytes(backfills: &Backfills) -> usize {
-    let limits = backfills.replica().engine.bulk_limits();
-    let in_flight = backfills.cores().min(limits.threads) * CONCURRENT_COPIES;
-    (limits.memory_bytes / MEMORY_SHARE / in_flight).clamp(PAGE_BYTES, MAX_PAGE_BYTES)
-}
-
-/// Gathers a `page` of so many `rows`, whose time `began` then, at the pace of copies. Says whether it was of use.
-async fn store(
-    page: Page,
-    (rows, began): (u64, Instant),
-    (backfills, inflow): (&Backfills, &Mutex<Inflow>),
-) -> bool {
-    let (replica, shard, bytes) = (backfills.replica(), page.shard, page.chunks.bytes());
-    if !inflow.lock().await.add(page, Duration::ZERO).await {
-        return false;
-    }
-    replica.rows_copied.inc_by(rows);
-    if replica.stream.head().state.placement.live_replicas(shard).count() > 1 {
-        yield_to_clients(backfills, began, bytes).await;
-    }
-    true
 }
 
 /// A shard's bucket, since when it has been here, and at which position and from which key to read its next page, if one is wanted.

@@ -92,7 +92,7 @@ impl Inspection {
     }
 
     /// Deals its shards, before it has begun, to inspections that can advance side by side. Every check is of one shard alone.
-    pub fn split(self, Effort { threads, file_bytes, .. }: Effort) -> Vec<Inspection> {
+    pub fn split(self, Effort { threads, file_bytes }: Effort) -> Vec<Inspection> {
         let expected = Vec::from_iter(self.missing.clone());
         if threads.min(expected.len()) <= 1 {
             return vec![Inspection { file_bytes, ..self }];

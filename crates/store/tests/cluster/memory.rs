@@ -1,6 +1,5 @@
 //! Pages are counted while they travel, and while their call waits for others.
 
-use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::pin;
@@ -133,36 +132,5 @@ fn shards_that_are_moved_do_not_wait_for_a_large_one() {
     // A worker is given four at a time.
     let meanwhile = whole(&world) - before;
     assert!(meanwhile > 4, "{meanwhile} were copied meanwhile, after {before}");
-    world.audit();
-}
-
-#[test]
-fn a_large_shard_has_its_next_page_read_while_the_last_is_stored() {
-    const PAGE_ROWS: usize = 16;
-    let mut world = World::with_wide_rows(3, 53);
-    (0..2).for_each(|worker| world.machines[worker].disk.borrow().limit_pages(Some(PAGE_ROWS)));
-    world.until_truncated(world.position());
-    world.model.borrow_mut().pause = true;
-    world.until("the writer rests", |world| world.model.borrow().paused);
-    world.until_truncated(world.position());
-    world.restart_with(2, MemoryEngine::default());
-    let all = rows_by_shard(&world, 0);
-    let lacking = |world: &World| {
-        rows_by_shard(world, 2).into_iter().zip(all).filter(|(some, all)| some < all).count()
-    };
-    world.until("only the large one is left", |world| lacking(world) == 1);
-    world.machines[2].thread_delay_ms.store(300, Relaxed);
-    let mut leads = BTreeSet::new();
-    world.until("it has been copied", |world| {
-        let copied = world.counter(2, "store_rows_copied");
-        let read = world.counter(0, "store_rows_scanned_for_copies")
-            + world.counter(1, "store_rows_scanned_for_copies");
-        if copied == world.counter(2, "store_rows_copied") {
-            leads.insert((read - copied) as usize);
-        }
-        lacking(world) == 0
-    });
-    world.machines[2].thread_delay_ms.store(0, Relaxed);
-    assert_eq!(leads.last().unwrap() - leads.first().unwrap(), 2 * PAGE_ROWS, "{leads:?}");
     world.audit();
 }
