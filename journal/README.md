@@ -62,7 +62,7 @@ The first design for serving views ended after `3a4b18c`, whose `ARCHITECTURE.md
 - [narrow-indexes](narrow-indexes.md): what an index stores, what an account takes on disk, and the settings that were tried.
 - [sorted-files](sorted-files.md): loads, backfills and copies of shards are sorted outside the engine, and written once.
 - [bulk-at-full-size](bulk-at-full-size.md): what loads, backfills and copies would have met on 50 workers, and reads from a real disk.
-- [copying-a-large-shard](copying-a-large-shard.md): what bounded one shard's copy beside clients.
+- [copying-a-large-shard](copying-a-large-shard.md): overlapping the steps of a shard's copy. **Undone:** it overloaded the full cluster.
 - [splitting-shards](splitting-shards.md): the number of shards doubles at one entry, and the rows follow later.
 - [backing-up-in-shares](backing-up-in-shares.md): many sessions read one position, each from some of the shards.
 - [large-updates](large-updates.md): an `UPDATE` or a `DELETE` of millions of rows is staged as a load is.

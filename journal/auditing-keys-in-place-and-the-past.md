@@ -41,14 +41,6 @@ Running each program again on the busy machine found three flaky tests in 126 ru
 
 Most first guesses were wrong. We blamed segments for the first, the fourth and the last, and each then failed with rows in files too. For the last we also blamed forwarding and learning. Printing every counter at the failure was quicker than any of those guesses.
 
-## Recording reads of the past
-
-`tools/audit/past.py` now does so. Each read begins with `progress`, which tells its prefix, and the rest must share that. The log must have had that prefix within 0.25 s of the moment,
-a guessed allowance for its clock. While a clock is set wrong only the shared prefix is asked for. Two runs, with 35 faults, judged 933 such reads and found none wrong.
-
-Trials beside those runs found no wrong answer either: restored checkpoints across eight kinds of change, 44,916 reads of mirrored groups and 45,900 queries beside sparse indexes and DDL, both against PostgreSQL, and far keys under racing writes on six workers.
-They did find that the hint of `restore --table` made a table whose generated columns stayed NULL.
-
 A later search found five more. Each was a test that took for granted something which the clock decides.
 
 | Test | Failed | Cause | Mended by |
@@ -61,3 +53,11 @@ A later search found five more. Each was a test that took for granted something 
 
 The first shows that a busy machine is not enough for such a search: run the tests at a high priority too. For the second we first blamed the eviction of answers, but their cache never shrank.
 It leaves a cost in the product: a hit counts as no use of the segment beneath its answer, so a worker that is short of memory may compute a hot answer again.
+
+## Recording reads of the past
+
+`tools/audit/past.py` now does so. Each read begins with `progress`, which tells its prefix, and the rest must share that. The log must have had that prefix within 0.25 s of the moment,
+a guessed allowance for its clock. While a clock is set wrong only the shared prefix is asked for. Two runs, with 35 faults, judged 933 such reads and found none wrong.
+
+Trials beside those runs found no wrong answer either: restored checkpoints across eight kinds of change, 44,916 reads of mirrored groups and 45,900 queries beside sparse indexes and DDL, both against PostgreSQL, and far keys under racing writes on six workers.
+They did find that the hint of `restore --table` made a table whose generated columns stayed NULL.

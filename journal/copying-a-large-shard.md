@@ -1,5 +1,7 @@
 # Copying one large shard beside clients
 
+**Undone,** since it [overloaded the full cluster](#at-full-size). The code is in `4610f153`, and `798d2270` takes it out.
+
 ## The problem
 
 In the [third full run](where-the-time-goes.md#the-events), a destroyed worker's ordinary shards were copied in about 80 s, which is some 10 MB a second each. The last was not done after 235 s of copying. It was probably the one of 6 GB, with the long NULL key.
@@ -47,3 +49,16 @@ To reach it, the rows of one key [must be divided](bulk-at-full-size.md#one-long
 
 It rose threefold, and stayed so. The run ended before the last copy did, so there was no "afterwards" without one. In the same time reads of [`profile_hits` kept failing](a-minimum-that-many-share.md), each of which held up a pipeline for 10 s and had all workers scan for it.
 That is the likelier cause. We did not test whether new homes were left cold.
+
+## At full size
+
+A worker was destroyed at 490,000 reads a second, once with this change and once without, on [the same loading](where-the-time-goes.md#the-events-with-valid-checks). Each is one trial.
+
+| While its shards were copied | Read p50; p99, ms | Write p99, ms | Failed requests | Shards left, 200 s after the loss |
+|---|--:|--:|--:|--:|
+| With it, on 38 workers | 6,700; over 10,000 | 14,400 | 880,000 | 3 of 19 |
+| Without it, on 37 | 42; 369 | 991 | 1,760 | 2 of 20 |
+
+The second build also lacked a few changes to reads, but the first had served that rate until its copies began. In an earlier trial with this change, each worker that received a shard was only 4 to 9% idle, and the others 10 to 37%.
+A pipeline waits for its slowest worker, so twenty saturated ones hold up every client. **The waits for idle time were the brake, and the pace of copies was not.** And the copies ended no sooner, so those waits were not what bound an ordinary shard.
+It should not have been merged on an argument, when the one measurement showed no gain.

@@ -173,7 +173,7 @@ Part of that gain is the load's: it sent a quarter of the packets. The row with 
 **The first attempt failed.** At 490,000 reads a second, all four machines of the load ran out of their 28 GB after 280 s. Until then one worker's counters show the full rate, through the first two minutes of the backfill.
 The likely cause is `suggested_follow_backs` of the most followed account, which has no limit and about 33M rows. The last build could at last deliver that, and each connection kept the buffer that it had taken. The load now lets go of those, which has not been tried at this size.
 
-That lost the load's record of 280 s of its writes. We played the events again on the same data all the same, from its older record, and without that view. [Those are the figures in the manual](../docs/scale.md#the-full-run). So that run cannot show that answers were right:
+That lost the load's record of 280 s of its writes. We played the events again on the same data all the same, from its older record, and without that view. Read p99 through them was 1,100 ms, and 45 requests failed. So that run cannot show that answers were right:
 
 - Its checks called 4.7M of 181M answers wrong and 1.0M stale, from the first milliseconds on. The twelve that we saw had more votes than the load knew of, as they should have.
 - Afterwards we compared about 1,000 stories' counts with their rows, through four workers, with four of the stories that it had named among them. All were equal.
@@ -191,3 +191,72 @@ The run took 245 core-hours, of which 75 went to loading.
 1. Are all answers right through the backfill, the storm, the destroyed worker and the killed leader? No run at this size has had valid checks through those.
 2. What does the build that users get serve, with link-time optimization and a new profile? How much of that goes to the one view whose answers have millions of rows?
 3. Is the largest shard now rebuilt in time, and do heavy keys survive a restart of all nodes?
+
+It had the machines of the third run, and took 291 core-hours. These were release builds, each with a new profile. `3de747d5` loaded the data, with the product of the third run. Then all nodes restarted on `357442f2`, and for the last two trials on `3de747d5` again.
+Each figure is one trial. The load checked 1.1 billion answers, and none was wrong or stale. No view was compared with its query at the end, since that takes too long at this size.
+
+| Phase | Took | The limit | Half; 90%; all workers done | Computing; kernel; network; disk; host; idle, % | Why the last were last |
+|---|--:|--:|--:|---|---|
+| Loading the rows | 296 s | 45 s | 245; 256; 294 s | 47; 8; 5; 1; 4; 35 | **More work:** the last two moved 1.4 and 1.8 times the usual bytes |
+| Backfills for 315 views | about 680 s | 110 s | 595; 641; 644 s, for the scans | 29; 5; 7; 0; 3; 56 | **Waiting for others.** Late in it the mean worker used one or two cores, and the busiest four |
+| `CREATE` prepares heavy keys | about 110 s | 2 s | | 32; 6; 7; 0; 4; 50 | **Waiting.** Nearly all keys were computed in 30 s, after a minute of searching for them |
+| `lanternpost warm` | 101 s, and 11 views still failed | | | | Keys that fan out late |
+| A restart of all nodes, at 600,000 | 125 s to 80% | 20 s | 147; 158; 159 s, for 11 GB of segments each | 49; 13; 16; 0; 4; 17 | **Busy.** Rankings stalled their connections, and each worker computed 320 to 630 heavy keys beside the 500 to 1,400 that it restored |
+| A backfill of the votes, at 560,000 | 670 s | 8 s | 286; 306; 310 s, for its scan | 47; 9; 18; 0; 4; 22 | **More work,** we think: the hottest story's votes are in one shard. Progress stood at 99% for five minutes, and a worker was destroyed meanwhile |
+| Copies of that worker's 19 shards | one not done in 360 s | 5 s | 73; 123; over 259 s | 57; 11; 15; 0; 8; 9 | **More work:** one shard has the long NULL key |
+
+The limits are counted as for the first run. A restart's is 11 GB at about 150 MB a second for each of four threads.
+
+| Build | Offered | Answered | Read p50; p99, ms | Failed | Remark |
+|---|--:|--:|--:|--:|---|
+| `3de747d5` | 300,000 | 225,000 | 17; 79 to 193 | 61 | One part of the load started too late. It ran alone afterwards, to bring its hot set level |
+| The same | 600,000 | 600,000 | 61; 627 | 370 | Workers were still packing an index that reads had taught them |
+| `357442f2` | 600,000 | 600,000 | 46; 193 | 305 | 170 µs a read. Machines: 43; 9; 19; 0; 5; 25 |
+| The same | 750,000 | 691,000 | 96; over 10,000 | 1.2M | Three parts were served whole, with a p99 of 360 to 1,150 ms. The fourth got 128,000; its own machine lost 31% to its host a minute later |
+| The same | 900,000 | **807,000** | 905; over 10,000 | 1.9M | Three parts were again served whole. Writes queued for 8 s on 1,200 connections, so later trials had 3,600 |
+| The same | 900,000 | | 7,000; 9,700 | 3,108 | The queue grew. Two workers lost half their time to their hosts |
+| The same, without `suggested_follow_backs` | 950,000 | | 7,700; 10,000 | 29,122 | The queue grew |
+| The same, with it, on 14,400 connections | 950,000 | 835,000, by the workers' counters | 3,200; 6,100 | 4,210 | The queue grew. 150 µs a read. Machines: 57; 8; 15; 0; 5; 15 |
+| `3de747d5`, 37 workers, no pipelining | 400,000 | 371,000 | 3,300; over 10,000 | 573,053 | 16,000 connections |
+
+The bare round trip beside 560,000 was 3 ms at the median, with a p99 of 15 to 21 on most machines and 48 on the worst.
+
+**The peak rose from 700,000 to a little over 800,000, which is about what a guided build is worth.** We did not measure the last changes to reads apart from it. Leaving out the view with huge answers gained nothing that we could see.
+
+### The events, with valid checks
+
+| Build and rate | Seconds | What happened | Read p50; p99, ms | Write p99, ms | Failed |
+|---|---|---|--:|--:|--:|
+| `357442f2`, 560,000 | 0 to 40 | nothing | 46; 272 | 243 | 561 |
+| | 40 to 479 | the backfill. A queue began at 420 s | 83; 4,915 | 395 | 11,657 |
+| | 479 to 710 | a worker with the long NULL key is destroyed, and its shards copied | 3,900; over 10,000 | 21,100 | 2.1M |
+| | 710 to 741 | the storm, whose own p99 was 541 ms | 9,100; over 10,000 | 18,000 | 480,000 |
+| | 749 to 759 | the leader is killed | 4,700; 7,300 | 17,600 | 1,736 |
+| The same, 490,000, 39 workers | 0 to 89 | the last large copy, and a storm with a p99 of 573 ms | 3,300 to 6,000; 4,300 to 7,400 | 400 to 1,800 | 7,300 |
+| | 99 to 149 | another worker is gone | 105; 3,162 | 1,819 | 1,376 |
+| | 159 to 279 | its shards are copied | 6,700; over 10,000 | 14,400 | 880,000 |
+| `3de747d5`, 490,000, 38 workers | 0 to 39 | nothing | 36; 210 | 272 | 488 |
+| | 49 to 99 | another worker is gone | 28; 168 | 334 | 534 |
+| | 109 to 260 | its shards are copied | 42; 369 | 991 | 1,760 |
+
+So [the eager copies](copying-a-large-shard.md#at-full-size) overloaded the cluster, and were undone. The release has the rest of `357442f2`, and has not itself run at this size.
+The other parts of the load open the cold view as soon as they see it, while the first waits for `CREATE` to return. So the storm had its full 100,000 a second only for 14 s, and for 7 s the second time.
+We do not know why the end of the backfill made a queue, nor why write p99 reached 20 s before the copies began. Reads of `profile_hits` no longer kept failing, but those of `open_polls` did.
+
+### What stands in the way
+
+Two workers, on a build with frame pointers, at 490,000 reads a second:
+
+| | Share of each |
+|---|--:|
+| Upqueries, and reads of stores | 22%; 28% |
+| Fills, and resident rows | 19%; 23% |
+| Sessions, sockets and answers | 18%; 15% |
+| Messages and the runtime | 21%; 9% |
+| Following, and patching segments | 11%; 15% |
+
+The peak is a fifth of the limit of 4,000,000, and no cause is over 28%. To reach 2,000,000, every row must fall to 40% of what it is. Tuning gave [a few percent](patching-segments.md) [at a time](venturing-a-fill.md), so these need a new design:
+
+- **Half of all reads are forwarded,** and a read makes 0.4 requests of other stores. The same code takes about 40 µs a read on four workers that each have all the hot rows. Fewer, larger workers are the first thing to try; these machines' disks were too small for that.
+- **One key's rows are in one shard.** That is the long tail of the loading, the backfill and the rebuild.
+- **Following grows with the workers.** At 50,000 writes a second it would take a quarter of the cores.
