@@ -6,8 +6,45 @@ There were three comparisons, each on a fresh virtual machine of 32 cores (AMD E
 
 | | New | Old | Builds | Seconds that all cores together waited for the host, in each run: new, and old |
 |---|---|---|---|---|
+| The site | `357442f2` | 0.3, `0aaccf10` | release builds, each with its own profile | 196; 2; 1, and 74; 3; 14 |
 | The shapes, writes and transfers | `e31c6348` | `47da5bb` | no profile, no link-time optimization | 2; 8; 6, and 2; 1; 2 |
-| The rest | `22022e0c` | 0.3, `0aaccf10` | the same | 54; 0; 1, and 125; 28; 1 |
+| The rest | `22022e0c` | 0.3 | as in the row above | 54; 0; 1, and 125; 28; 1 |
+
+## The site
+
+Each peak at 500,000 accounts ran alone. The rest ran side by side on separate cores: two clusters of the new version, each with four cores for its load, or two of 0.3 and the peer, with two or three. So the old version and the peer had one neighbour more.
+Every peak and trial started on a fresh copy of the loaded site, with cold caches. Rates were fixed, and each was chosen by whether the last had held. So a held rate is a lower bound, and Weir's steps are 25,000 or more apart.
+
+| Offered, thousands a second | Read p99, ms. Bold was held | Write p99, ms | Failed requests |
+|---|--:|--:|--:|
+| 500,000 accounts: 120 | **5.3; 4.4; 5.7** | 20; 20; 23 | 0 |
+| 150 | 5,046; **4.4**; 18 | 120; 19; 32 | 6; 0; 0 |
+| 0.3: 20 | 24; 7.7; 9.9. The last two failed in the migration's 10 s | 44; 15; 20 | 0 |
+| 0.3: 30 | 189; 26; 179 | 65; 42; 63 | 1; 0; 1 |
+| 50,000 accounts: 150 | **3.2**; not tried; **4.5** | 18; 22 | 0 |
+| 175 | over 10,000; not tried; **5.5** | 126; 23 | 53,171; 0 |
+| 200 | 22; **6.5**; 171 | 42; 31; 71 | 0 |
+| 240, in the second run | 561 | 71 | 0 |
+| 0.3: 90 | **7.5; 3.3**; 17 | 26; 16; 24 | 0 |
+| 0.3: 120 | 6,390; 4,178; 4,112 | 43; 33; 41 | 0 |
+
+The first run had the busiest host. It collapsed at 175,000 after it had nearly held 200,000, and the cause was not traced.
+
+| At the peak | Reads a second | µs a read | Write p99, ms | Failed requests |
+|---|--:|--:|--:|--:|
+| 500,000 accounts | 255,031; 283,072; 292,721 | 31; 28; 27 | 55; 55; 57 | 2; 2; 2 |
+| 16 workers | 252,429; 199,384; 198,953 | 60; 76; 77 | 64; 69; 71 | 0 |
+| 0.3 | 65,592; 82,229; 77,316 | 121; 96; 103 | 51; 42; 43 | 5; 3; 2 |
+| The peer, once | 9,182 | 879 | 71 | 7, with its other peak |
+| 50,000 accounts | 308,723; 283,213; 291,490 | 26; 28; 27 | 81; 74; 83 | 0 |
+| 0.3 | 160,759; 175,637; 158,303 | 49; 45; 50 | 38; 41; 39 | 0 |
+| The peer | 38,749; 48,472; 44,244 | 242; 202; 215 | 75; 61; 71 | 0 |
+
+Writes wait longer at the new peak than at 0.3's, where there are also fewer of them. The two failed requests come back in every run of four workers, with about 300 retries. Which they were was not recorded.
+After each of the new version's peaks at 50,000 accounts, 587 answers equalled their views' queries (`--verify 2`). The other runs left that comparison out.
+
+The peer held 26,069; 32,609; 21,047 at 50,000 accounts, in searches of four trials, and lost 31,000; 38,778; 25,029. At 500,000 it takes about ten minutes to load and tune, so it ran only once, alone, before the turns began.
+It had 2 GB of buffers, as at the smaller size, with the page cache behind them. Reading keyed views alone, it reached 13,292. Against that, 120,000 is nine times.
 
 ## The shapes
 
