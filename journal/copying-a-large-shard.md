@@ -59,6 +59,6 @@ A worker was destroyed at 490,000 reads a second, once with this change and once
 | With it, on 38 workers | 6,700; over 10,000 | 14,400 | 880,000 | 3 of 19 |
 | Without it, on 37 | 42; 369 | 991 | 1,760 | 2 of 20 |
 
-The second build also lacked a few changes to reads, but the first had served that rate until its copies began. In an earlier trial with this change, each worker that received a shard was only 4 to 9% idle, and the others 10 to 37%.
+The second build also lacked a few changes to reads, but the first had served that rate until its copies began. In an earlier trial with this change, each worker that received a shard was only 4 to 9% idle, and the others 9 to 37%.
 A pipeline waits for its slowest worker, so twenty saturated ones hold up every client. **The waits for idle time were the brake, and the pace of copies was not.** And the copies ended no sooner, so those waits were not what bound an ordinary shard.
 It should not have been merged on an argument, when the one measurement showed no gain.
