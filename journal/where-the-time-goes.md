@@ -257,6 +257,6 @@ Two workers, on a build with frame pointers, at 490,000 reads a second:
 
 The peak is a fifth of the limit of 4,000,000, and no cause is over 28%. To reach 2,000,000, every row must fall to 40% of what it is. Tuning gave [a few percent](patching-segments.md) [at a time](venturing-a-fill.md), so these need a new design:
 
-- **Half of all reads are forwarded,** and a read makes 0.4 requests of other stores. The same code takes about 40 µs a read on four workers that each have all the hot rows. Fewer, larger workers are the first thing to try; these machines' disks were too small for that.
+- **Half of all reads are forwarded,** and a read makes 0.4 requests of other stores. The same code takes about 30 µs a read on four workers that each have all the hot rows. Fewer, larger workers are the first thing to try; these machines' disks were too small for that.
 - **One key's rows are in one shard.** That is the long tail of the loading, the backfill and the rebuild.
 - **Following grows with the workers.** At 50,000 writes a second it would take a quarter of the cores.
