@@ -581,3 +581,24 @@ Scripts tried the release's last changes, which the audit reaches seldom or neve
 
 The last is because a store is saved only now and then, and `weir salvage` reads no log. The manual now says to use SIGTERM, and to drop the foreign keys that would refuse the `TRUNCATE`.
 Two things are left. `weir salvage` does not say how far its store has come. And while a table waits to be salvaged, `weir status` advises that an index is being filled and that no worker should be stopped.
+
+### After its last changes
+
+Another independent audit ran these on the release build of `798d2270`, with six workers, three voters, 180 to 190 s of load and `--rows 4000 --readers 3 --pause 0.03 --without scenes lasting subscriptions`.
+They are all of its runs. **No write was lost or doubled, and no recorded read was wrong or stale.**
+
+| Seed | Among the faults | Faults | Reads (of the past) | Writes | Promises broken |
+|---|---|--:|--:|--:|---|
+| 5201 | Moved workers, swapped folders, two emptied voters | 19 | 13,304 (227) | 7,907 | none |
+| 5202 | 0.3, upgraded among kills, an emptied worker and a power loss | 34 | 9,157 (49) | 4,864 | 30 and 67, only at workers that ran 0.3 |
+| 5203 | Moved workers, swapped folders, three emptied workers | 23 | 12,530 (179) | 6,790 | none |
+
+Seed 5203 was added because 5201 emptied no worker. Seed 5202 failed, and was not run again. It broke 30 by `weir.as_of` 294 times, and 67 by the advisory lock twice, and each request was sent and answered while its worker ran 0.3.
+That trial of locks got `40001` in 5 of 483 requests at 0.3, and in none of 380 at 0.4. The format was raised 32 s before the load ended, and three faults followed. Seed 5103's record was matched again, and is as described above.
+
+The manual's salvage on three workers gave back all 14,970 rows, with the last 60 writes. With the workers killed, `weir salvage` refused all three stores, and the script then failed for want of rows.
+
+Reading the last commits left two doubts:
+
+- `Shards::save` ignores a flush that fails, and a store that takes over 1 s to catch up. The stop is then still marked as clean, so `weir salvage` could miss the last writes without a warning. This is untested: the machine refused the limit on file size that was to fail the flush.
+- Since `5bb90027`, the test of a restarted worker's warming counts copied cells only with rows in files. With the default keeping it checks only the answers, which is less strict than it was.
