@@ -5,7 +5,7 @@
 //! it writes just what the release before it did, and any node can go back to that. Afterwards an older build refuses
 //! what it cannot read, and never misreads it.
 //!
-//! No message has a version before that of the last release, so the releases before that one refuse them all.
+//! No message has a version before [`Version::OLDEST_PEER`], so the releases before that one refuse them all.
 
 use std::cell::Cell;
 use std::fmt;
@@ -35,7 +35,7 @@ impl Version {
     /// The oldest that a node may have as its newest, and share a cluster with this build. Older records are still read.
     pub const OLDEST_PEER: Version = Version(3);
     /// The newest that this build can read.
-    pub const NEWEST: Version = Version(4);
+    pub const NEWEST: Version = Version(5);
 
     /// Fails if `bytes` are those of a [`Versioned`] value that this build is too old for.
     pub fn check(bytes: &[u8]) -> Result<(), TooNew> {

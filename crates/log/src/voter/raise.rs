@@ -3,8 +3,8 @@
 //! A member that does not answer holds that up, since it may come back with its old build. No safety rests on the
 //! answers: a build that meets a format which it does not know refuses it.
 //!
-//! Nothing holds up the raise to [the format of the last release](Version::OLDEST_PEER). No older one can be a member, and a
-//! cluster that it wrote serves nothing until then.
+//! Nothing holds up the raise to [the oldest format of a peer](Version::OLDEST_PEER). No older release can be a member, and a
+//! cluster that one wrote serves nothing until then.
 
 use std::time::Duration;
 

@@ -8,7 +8,8 @@ use anyhow::{Context, Result, ensure};
 use crate::WEIR;
 
 /// The commit and the number of each release.
-const RELEASES: [(&str, &str); 3] = [("b762a0f", "0.1"), ("7dcebcae", "0.2"), ("0aaccf10", "0.3")];
+const RELEASES: [(&str, &str); 4] =
+    [("b762a0f", "0.1"), ("7dcebcae", "0.2"), ("0aaccf10", "0.3"), ("2a9adacc", "0.4")];
 
 /// The binary of the release at `commit`. `WEIR_RELEASES` may name a folder that has it already, such as `weir-0.3`.
 pub fn build(commit: &str) -> Result<PathBuf> {

@@ -27,6 +27,7 @@ use crate::build::build;
 const WEIR: &str = env!("CARGO_BIN_EXE_weir");
 static RELEASE_0_2: LazyLock<PathBuf> = LazyLock::new(|| build("7dcebcae").unwrap());
 static RELEASE_0_3: LazyLock<PathBuf> = LazyLock::new(|| build("0aaccf10").unwrap());
+static RELEASE_0_4: LazyLock<PathBuf> = LazyLock::new(|| build("2a9adacc").unwrap());
 
 /// A command that is killed when this is dropped.
 struct Running(Child);

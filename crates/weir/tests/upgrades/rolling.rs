@@ -1,4 +1,4 @@
-//! The last release and this build share a cluster, while its nodes are replaced under a checked load.
+//! An earlier release and this build share a cluster, while its nodes are replaced under a checked load.
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -14,7 +14,7 @@ use weir_harness::{Cluster, Node, Options, Ports, http_get, wait_for};
 use weir_net::{Address, Endpoint, Host, Request};
 
 use crate::releases::{RELEASE_0_1, assert_answers_like};
-use crate::{RELEASE_0_3, WEIR, restore, run};
+use crate::{RELEASE_0_3, RELEASE_0_4, WEIR, restore, run};
 
 /// Three voters, and then three workers.
 const NODES: usize = 6;
@@ -34,8 +34,26 @@ impl Connect for Workers {
     }
 }
 
+/// A build whose clusters can be upgraded one node at a time.
+#[derive(Clone, Copy)]
+struct Release {
+    binary: &'static Path,
+    format: u32,
+}
+
+impl Release {
+    fn oldest() -> Release {
+        Release { binary: &RELEASE_0_3, format: Version::OLDEST_PEER.0 }
+    }
+
+    fn last() -> Release {
+        Release { binary: &RELEASE_0_4, format: Version::NEWEST.0 - 1 }
+    }
+}
+
 struct Operator<'a> {
     cluster: &'a mut Cluster,
+    from: Release,
     /// How many rounds the clients have played and checked.
     rounds: &'a AtomicU64,
 }
@@ -78,12 +96,12 @@ impl Operator<'_> {
 
     /// Takes the cluster to this build, with one step back on the way. A worker is the last to go.
     fn upgrade(&mut self) -> Result<()> {
-        let (released, new) = (&**RELEASE_0_3, Path::new(WEIR));
+        let (released, new) = (self.from.binary, Path::new(WEIR));
         for (index, binary) in
             [(3, new), (0, new), (4, new), (3, released), (1, new), (2, new), (3, new)]
         {
             self.replace(index, binary)?;
-            ensure!(self.status("cluster/format")? == Version::OLDEST_PEER.0);
+            ensure!(self.status("cluster/format")? == self.from.format);
         }
         self.replace(5, new)?;
         ensure!(self.status("cluster/format")? == Version::NEWEST.0);
@@ -91,14 +109,14 @@ impl Operator<'_> {
     }
 
     fn upgrade_twice(&mut self) -> Result<()> {
-        let (old, new) = (&**RELEASE_0_3, Path::new(WEIR));
+        let (old, new) = (self.from.binary, Path::new(WEIR));
         // All but a worker go forward, and back. Then all but a voter go forward.
         for (binary, nodes) in
             [(new, [0, 1, 2, 3, 4]), (old, [3, 0, 4, 1, 2]), (new, [5, 4, 3, 2, 1])]
         {
             for index in nodes {
                 self.replace(index, binary)?;
-                ensure!(self.status("cluster/format")? == Version::OLDEST_PEER.0);
+                ensure!(self.status("cluster/format")? == self.from.format);
             }
         }
         self.replace(0, new)?;
@@ -129,26 +147,35 @@ impl Operator<'_> {
 
 #[test]
 fn nodes_go_to_a_new_format_one_at_a_time_and_can_go_back_until_the_last_has_gone() -> Result<()> {
-    under_load(3 * NODES, |operator| operator.upgrade_twice())
+    under_load(Release::last(), 3 * NODES, |operator| operator.upgrade_twice())
 }
 
 #[test]
 fn a_cluster_of_release_0_3_is_upgraded_one_node_at_a_time() -> Result<()> {
-    under_load(NODES, |operator| operator.upgrade())
+    under_load(Release::oldest(), NODES, |operator| operator.upgrade())
 }
 
 #[test]
-fn the_last_release_restores_a_backup_that_this_build_has_made_before_the_raise() -> Result<()> {
-    let small = Options { voters: 1, workers: 1, ..Options::new(&*RELEASE_0_3) };
+fn so_is_one_of_the_last_release() -> Result<()> {
+    under_load(Release::last(), NODES, |operator| operator.upgrade())
+}
+
+#[test]
+fn an_earlier_release_restores_a_backup_that_this_build_has_made_before_the_raise() -> Result<()> {
+    [Release::oldest(), Release::last()].into_iter().try_for_each(|it| restore_in(it.binary))
+}
+
+fn restore_in(release: &Path) -> Result<()> {
+    let small = Options { voters: 1, workers: 1, ..Options::new(release) };
     let (mut source, target) = (Cluster::start(small.clone())?, Cluster::start(small)?);
     let (worker, dir) = (&mut source.workers[0], tempfile::tempdir()?);
-    run(&mut restore(&*RELEASE_0_3, worker.sql()))?;
+    run(&mut restore(release, worker.sql()))?;
     ensure!(worker.stop()?.success());
     worker.start_as(WEIR.as_ref())?;
     worker.wait_ready()?;
     let url = |node: &Node| format!("--url=postgresql://weir@{}/weir", node.sql());
     run(Command::new(WEIR).args(["backup", &url(worker)]).arg(dir.path()))?;
-    run(Command::new(&*RELEASE_0_3).args(["restore", &url(&target.workers[0])]).arg(dir.path()))?;
+    run(Command::new(release).args(["restore", &url(&target.workers[0])]).arg(dir.path()))?;
     assert_answers_like(RELEASE_0_1, target.workers[0].sql());
     Ok(())
 }
@@ -176,19 +203,20 @@ async fn the_status_of_this_build_blames_itself_for_a_voter_of_a_later_format() 
     Ok(())
 }
 
-/// Starts a cluster of the last release, and checks a load of `least_rounds` or more while `work` is done to it.
+/// Starts a cluster of a release, and checks a load of `least_rounds` or more while `work` is done to it.
 fn under_load(
+    from: Release,
     least_rounds: usize,
     work: impl FnOnce(&mut Operator) -> Result<()> + Send,
 ) -> Result<()> {
-    let (mut cluster, rounds) = (Cluster::start(Options::new(&*RELEASE_0_3))?, AtomicU64::new(0));
+    let (mut cluster, rounds) = (Cluster::start(Options::new(from.binary))?, AtomicU64::new(0));
     let workers = Workers([0, 1, 2].map(|worker| cluster.workers[worker].sql()));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let workload = Workload::new(workers, Config::new(1));
     runtime.block_on(workload.set_up())?;
     let upgraded = std::thread::scope(|scope| {
         let operator =
-            scope.spawn(|| work(&mut Operator { cluster: &mut cluster, rounds: &rounds }));
+            scope.spawn(|| work(&mut Operator { cluster: &mut cluster, from, rounds: &rounds }));
         runtime.block_on(workload.run(|| {
             rounds.store(workload.report().counts.rounds, SeqCst);
             operator.is_finished()
@@ -203,8 +231,12 @@ fn under_load(
 }
 
 #[test]
-fn upgraded_workers_that_stop_at_different_writes_restart_a_log_of_the_last_format() {
-    let options = Options { voters: 1, workers: 4, ..Options::new(&**RELEASE_0_3) };
+fn upgraded_workers_that_stop_at_different_writes_restart_a_log_of_an_earlier_format() {
+    [Release::oldest(), Release::last()].into_iter().for_each(|it| restart_the_log_of(it.binary));
+}
+
+fn restart_the_log_of(release: &Path) {
+    let options = Options { voters: 1, workers: 4, ..Options::new(release) };
     let mut cluster = Cluster::start(options).unwrap();
     for nth in 0..4 {
         assert!(cluster.workers[nth].stop().unwrap().success());
