@@ -12,6 +12,7 @@ use weir_types::{Change, IndexId, Key, PackedRow, Result, Row, SequenceId, Table
 
 use crate::{Budget, Materializations, Page, Snapshot, Sources, Transaction};
 
+const GOLDEN_RATIO: u64 = 0x9E37_79B9_7F4A_7C15;
 const SHARDS: u16 = 4;
 /// Small, so that tests meet the ends of pages.
 const PAGE_ROWS: usize = 50;
@@ -29,6 +30,8 @@ pub struct MemorySnapshot {
     window_time: i64,
     /// Makes the rows of system tables, which are otherwise empty.
     pub system_rows: Option<SystemRows>,
+    /// Whether it takes every liberty that a worker may: any head may be at hand, and any number of rows may come.
+    pub is_fickle: bool,
     /// Computes its materializations.
     pub materializations: Option<Arc<dyn Materializations>>,
 }
@@ -45,6 +48,7 @@ type SystemRows = fn(&weir_plan::SystemRead, &Catalog) -> Vec<Row>;
 struct Counters {
     drawn: Mutex<BTreeMap<SequenceId, weir_plan::SequenceState>>,
     random: AtomicU64,
+    whims: AtomicU64,
     requests: AtomicUsize,
     rows_read: AtomicUsize,
     upqueries: std::sync::OnceLock<Arc<Counters>>,
@@ -130,12 +134,25 @@ impl MemorySnapshot {
 
     /// The first of some `rows` that `range` has, as many as a store would give. It has others unless it `is_complete`.
     fn first_of(&self, rows: Vec<&[u8]>, is_complete: bool, range: &Range) -> Prefix {
-        let count = rows.len().min(range.rows).min(PAGE_ROWS);
+        let wanted = match self.whim(4) {
+            0 => range.rows,
+            _ => 1 + self.whim(2 * range.rows.min(PAGE_ROWS)),
+        };
+        let count = rows.len().min(wanted).min(PAGE_ROWS);
         self.shared.rows_read.fetch_add(count, Ordering::Relaxed);
         Prefix {
             rows: rows[..count].iter().copied().collect(),
             is_complete: is_complete && count == rows.len(),
         }
+    }
+
+    /// One of so many choices. It is always the first, unless the snapshot [is fickle](Self::is_fickle).
+    fn whim(&self, choices: usize) -> usize {
+        if !self.is_fickle {
+            return 0;
+        }
+        let nth = self.shared.whims.fetch_add(1, Ordering::Relaxed);
+        (nth.wrapping_mul(GOLDEN_RATIO).swap_bytes() % choices.max(1) as u64) as usize
     }
 
     /// The same rows, for an upquery, whose cost is counted apart.
@@ -209,6 +226,9 @@ impl Snapshot for MemorySnapshot {
 
     fn at_hand(&self, range: &Range) -> Option<Prefix> {
         range.bounds.is_none().then_some(())?;
+        if !self.is_computed(range.index) && self.whim(4) > 0 {
+            return self.prefix(range).ok();
+        }
         let all = self.kept.lock().get(&(range.index, range.key.clone(), range.reverse))?.clone();
         Some(self.first_of(all.rows.iter().collect(), true, range))
     }
@@ -270,7 +290,6 @@ impl Snapshot for MemorySnapshot {
     }
 
     fn random(&self) -> u64 {
-        const GOLDEN_RATIO: u64 = 0x9E37_79B9_7F4A_7C15;
         self.shared.random.fetch_add(GOLDEN_RATIO, Ordering::Relaxed)
     }
 }

@@ -125,7 +125,7 @@ impl<'a> MergeJoin<'a> {
             let head = head.kept();
             bytes += head.rows.heap_size();
             reading.is_short = head.rows.len() == first_rows && first_rows < scan.first_rows;
-            reading.receive(head);
+            reading.receive(head, scan);
         });
         run.take_in(bytes);
         Ok(count)

@@ -2,6 +2,7 @@
 //!
 //! A scan starts with the *head* of its key: the first few rows, which the worker caches. If more are
 //! wanted it asks for a longer head, and past the longest for the rows after the last that it has seen.
+//! Whatever comes, it goes on after the sort key of the last row that it has passed, and never by a count of rows.
 //! A read is recorded before any row of it is given. Under a limit, that is only as far as the scan has come.
 
 use std::borrow::Cow;
@@ -280,24 +281,33 @@ impl Reading {
             None => run.at_hand(&self.range),
         };
         match prefix {
-            Some(prefix) => self.receive(prefix),
+            Some(prefix) => self.receive(prefix, scan),
             None => self.wait = Wait::Rows(run.request_range(self.range.clone())),
         }
     }
 
+    /// Goes on with `prefix`, which may begin anywhere up to the next row that is wanted.
     #[inline]
-    pub fn receive(&mut self, prefix: Prefix) {
+    pub fn receive(&mut self, prefix: Prefix, scan: &Scan) {
         self.wait = Wait::Nothing;
-        // A longer head starts with the same rows as the shorter one, so reading goes on where it was.
-        // It can be no longer after all, if its rows are large.
-        let is_longer_head = self.range.bounds.is_none();
-        if is_longer_head && prefix.rows.len() <= self.prefix.rows.len() && !prefix.is_complete {
+        let repeated = if self.passed > 0 { self.repeated_in(&prefix, scan) } else { 0 };
+        // A longer head can be no longer after all, if its rows are large. The next request then has bounds.
+        if repeated == prefix.rows.len() && !prefix.is_complete {
             self.range.rows = self.range.rows.max(MAX_HEAD_ROWS);
             return;
         }
-        let passed = if is_longer_head { self.passed } else { 0 };
         (self.prefix, self.passed, self.offset) = (prefix, 0, 0);
-        (0..passed).for_each(|_| self.pass());
+        (0..repeated).for_each(|_| self.pass());
+    }
+
+    /// How many of the first rows of `prefix` do not come after the last row that it has passed.
+    fn repeated_in(&self, prefix: &Prefix, scan: &Scan) -> usize {
+        let last = scan.order.key(self.row());
+        let is_repeated = |row: &&[u8]| {
+            let key = scan.order.key(row);
+            if self.range.reverse { key >= last } else { key <= last }
+        };
+        prefix.rows.iter().take_while(is_repeated).count()
     }
 
     /// Moves past the next row, which has come.
@@ -363,7 +373,7 @@ impl Reading {
             }
             match &self.wait {
                 Wait::Nothing => {}
-                Wait::Rows(ticket) => self.receive(ticket.get()?.clone()),
+                Wait::Rows(ticket) => self.receive(ticket.get()?.clone(), scan),
                 Wait::Asking => return None,
             }
             let has_row = self.passed < self.prefix.rows.len();

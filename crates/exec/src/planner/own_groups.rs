@@ -39,7 +39,9 @@ impl Planner<'_> {
         (is_own && is_plain && !self.catalog.may_be_broken(primary)).then_some(())?;
 
         let (widths, count) = ((left.width(), right.width()), keys.len());
-        let rows = ours.tests.into_iter().fold(left.operators().last()?.clone(), Plan::filter);
+        // The left side may be a view's, which reads the table as it was before it had the groups' columns.
+        let whole = Plan::Table { id: table.id, width: table.columns.len() };
+        let rows = ours.tests.into_iter().fold(whole, Plan::filter);
         let left = rows.project([ours.columns, keys].concat());
         let right = grouped.clone().project([given, columns(0..count)].concat());
         let same = |nth| JoinKey { left: widths.0 + nth, right: widths.1 + nth, null_safe: true };

@@ -3,6 +3,7 @@
 //!
 //! A plan goes wrong where it trusts an order, a key or a column to be what it is not. So the tables here have few values,
 //! many ties and NULLs, and several overlapping indexes, and the queries have lists, self-joins and limits.
+//! One column spells equal values in several ways, and is newer than a view. For odd seeds, heads come in any length.
 //! `WEIR_SEEDS=a..b` chooses the cases.
 
 use std::collections::BTreeMap;
@@ -71,6 +72,8 @@ fn forms(rule: &str) -> &'static [&'static str] {
             "((12 / a)) WHERE a > 0",
             "(b, (12 / a)) WHERE a = 2",
             "((b + c), <column>)",
+            "(a, p)",
+            "(p)",
         ],
         "pin" => {
             &["@.a = ?", "@.a IN (?, ?)", "<value> = ?", "<value> IN (?, ?, ?)", "<value> IS NULL"]
@@ -151,6 +154,9 @@ fn forms_of_statements(rule: &str) -> &'static [&'static str] {
             "SELECT id FROM <rows> x WHERE <owner> AND (b, c, id) <sign> (?, ?, 9) ORDER BY b<way>, c<way>, id <limit>",
             "SELECT id FROM <rows> x WHERE <owner> AND b IN (?, ?, ?) ORDER BY b<way>, <order x> <limit>",
             "SELECT id FROM <table> x WHERE <fallible>",
+            "SELECT y.id FROM s x JOIN t y ON y.a = x.a WHERE x.id < 9 AND y.b <sign> ? ORDER BY y.b<way>, y.id <limit>",
+            "SELECT x.id FROM <table> x JOIN (SELECT DISTINCT p, a FROM t) y ON y.p = x.p WHERE y.a = ? AND <tests x>",
+            "SELECT id FROM early x WHERE id <not>IN (SELECT max(id) FROM t GROUP BY p)",
         ],
         "owner" => &["a = ?", "a IN (?, ?)"],
         "fallible" => &[
@@ -256,6 +262,10 @@ impl Case<'_> {
         self.postgres.batch_execute("DROP TABLE IF EXISTS t, s CASCADE").unwrap();
         let tables = ["t", "s"].map(|name| table(name, random));
         tables.iter().for_each(|[create, _]| self.run(create));
+        self.run("CREATE VIEW early AS TABLE t");
+        for table in ["t", "s"] {
+            self.run(&format!("ALTER TABLE {table} ADD p numeric"));
+        }
         let plain = "CREATE VIEW of_t AS SELECT * FROM t";
         self.postgres.batch_execute(plain).unwrap();
         self.bare.run(plain).unwrap();
@@ -266,6 +276,9 @@ impl Case<'_> {
             self.script.push(sql);
         }
         tables.iter().for_each(|[_, insert]| self.run(insert));
+        for table in ["t", "s"] {
+            self.run(&format!("UPDATE {table} SET p = round(id * 7 % 20, (id + 1) % 3)"));
+        }
     }
 
     fn compare(&mut self, statement: &Statement, is_committed: bool) {
@@ -302,6 +315,7 @@ fn every_plan_gives_the_same_rows() {
             Case { postgres, bare: Database::default(), indexed: Database::default(), script };
         crate::blocking::start_counting();
         case.set_up(random);
+        case.indexed.snapshot.is_fickle = seed % 2 == 1;
         for _ in 0..QUERIES {
             let statement = Statement::new("<query>", random);
             case.compare(&statement, true);
