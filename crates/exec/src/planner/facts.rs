@@ -346,6 +346,11 @@ pub(super) fn is_never_null(plan: &Plan, column: usize, catalog: &Catalog) -> bo
     comes_from(plan, column, catalog, |origin| origin.not_null)
 }
 
+/// Whether equal values in `column` of `plan` are always the same, as `5` and `5.0` are not.
+pub(super) fn has_one_spelling(plan: &Plan, column: usize, catalog: &Catalog) -> bool {
+    comes_from(plan, column, catalog, |origin| !origin.ty.has_spellings())
+}
+
 /// The rows of `plan` that have a value in `column`.
 pub(super) fn without_nulls(plan: &Plan, column: usize, catalog: &Catalog) -> Plan {
     match is_never_null(plan, column, catalog) {

@@ -4,11 +4,12 @@
 //! the first list that the best plan reads were most of its table. A plan that is keyed all the same is a *rival*.
 
 use weir_expr::{Aggregate, Expr};
-use weir_plan::{JoinKind, Plan, is_system_table};
+use weir_plan::{Catalog, JoinKind, Plan, is_system_table};
 use weir_types::{Result, TableId, Value};
 
 use super::block::Block;
 use super::estimate::{Planned, Want};
+use super::facts::has_one_spelling;
 use super::{Planner, sorted};
 use crate::limits::MAX_RACED_PLANS;
 use crate::step::{Access, Limit, Step};
@@ -33,7 +34,7 @@ impl Planner<'_> {
     pub(super) fn may_race(&self, block: &Block) -> bool {
         let is_open =
             self.advisor.is_none() && self.samples.is_none() && self.distrusted.is_empty();
-        is_open && self.is_run_once() && is_repeatable(block)
+        is_open && self.is_run_once() && is_repeatable(block, &self.catalog)
     }
 
     fn rivals(&mut self, block: &Block, want: &Want, best: &Planned) -> Result<Vec<Step>> {
@@ -105,10 +106,14 @@ fn ways_in(block: &Block) -> usize {
     values.count() + lists.count() + subqueries.count()
 }
 
-/// Whether every plan for `block` gives identical rows. An array's order, or the spelling of a `max`, may depend on the plan.
-fn is_repeatable(block: &Block) -> bool {
+/// Whether every plan for `block` gives identical rows. An array's order may depend on the plan, and so may the spelling
+/// of a `max`, or of a group's key: one plan reads all of a group's rows, and another lets any stand for them.
+fn is_repeatable(block: &Block, catalog: &Catalog) -> bool {
     let is_settled = |operator: &Plan| match operator {
-        Plan::Aggregate { aggregates, .. } => aggregates.iter().all(Aggregate::is_linear),
+        Plan::Aggregate { input, group, aggregates } => {
+            aggregates.iter().all(Aggregate::is_linear)
+                && group.iter().all(|&column| has_one_spelling(input, column, catalog))
+        }
         Plan::Table { id, .. } => !is_system_table(*id),
         _ => !matches!(operator, Plan::Window { .. } | Plan::Recursive { .. }),
     };

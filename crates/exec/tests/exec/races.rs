@@ -107,3 +107,26 @@ fn a_row_that_only_a_rival_reaches_fails_nothing() {
     assert_eq!(database.run(sql).unwrap().len(), 60);
     assert!(database.run(&sql.replace("60", "600")).is_err());
 }
+
+#[test]
+fn plans_that_could_spell_a_group_differently_give_each_row_once() {
+    let mut database = Database::after(
+        "CREATE TABLE offers (id int PRIMARY KEY, shop int, price numeric);
+        CREATE TABLE wishes (id int PRIMARY KEY, list int, state int, price numeric);
+        CREATE INDEX ON offers (shop); CREATE INDEX ON offers (shop, price);
+        CREATE INDEX ON wishes (list); CREATE INDEX ON wishes (price);
+        INSERT INTO offers SELECT g, g % 3, round(g * 31 % 1500, (g + 1) % 7) FROM generate_series(1, 30000) g;
+        INSERT INTO wishes SELECT g, g / 3 % 4, g % 5, g * 31 % 1500 FROM generate_series(1, 30000) g",
+    );
+    for more in ["w.state IN (0, 1, 2, 3, 4)", "w.state IN (0, 1)", "w.list IN (0, 1)"] {
+        let sql = format!(
+            "SELECT w.id, o.price FROM wishes w JOIN (SELECT DISTINCT price, shop FROM offers) o USING (price)
+            WHERE o.shop = 1 AND w.list = 1 AND {more}"
+        );
+        let rows = database.run(&sql).unwrap();
+        assert!(
+            !rows.is_empty() && rows.iter().map(|it| it.split('|').next()).all_unique(),
+            "{more}"
+        );
+    }
+}
