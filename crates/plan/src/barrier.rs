@@ -82,6 +82,15 @@ impl Plan {
         }
     }
 
+    /// Whether computing it may give an error that depends on the values in some row.
+    ///
+    /// On the right of an outer join, such a plan is computed only for the left rows that remain. So no test of a
+    /// view's reader makes that an inner join, which could start from the right and fail on a row that the view hides.
+    pub fn can_fail_on_a_row(&self) -> bool {
+        let fails = |expr: &Expr| expr.can_fail() && !expr.columns().is_empty();
+        self.operators().flat_map(Plan::exprs).any(fails)
+    }
+
     /// Whether this operator itself might fail. If the statement `is_crowded`, any of its expressions might.
     fn might_fail(&self, is_crowded: bool) -> bool {
         let is_count = |count: &Expr| matches!(count, Expr::Literal(Value::Int(0..) | Value::Null));

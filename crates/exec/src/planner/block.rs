@@ -243,6 +243,8 @@ impl<'p> Block<'p> {
     }
 
     /// Makes inner joins of the outer ones whose padded rows would be dropped, and gathers the classes.
+    ///
+    /// A source that can fail stays outer. It could otherwise be read first, and fail on a row that a view hides.
     pub fn settle(&mut self) {
         for nth in (0..self.sources.len()).rev() {
             let is_padding = |column: usize| self.sources[nth].columns.contains(&column);
@@ -251,7 +253,11 @@ impl<'p> Block<'p> {
                     && test.after >> nth & 1 == 1
                     && test.expr.is_null_rejecting(&is_padding)
             };
-            if self.sources[nth].kind == JoinKind::Left && self.tests.iter().any(rejects) {
+            let Source { kind, plan, .. } = &self.sources[nth];
+            if *kind == JoinKind::Left
+                && self.tests.iter().any(rejects)
+                && !plan.can_fail_on_a_row()
+            {
                 self.make_inner(nth);
             }
         }

@@ -407,3 +407,33 @@ fn a_new_stored_table_does_not_copy_the_aggregates_of_one_that_its_view_shares()
     });
     assert_eq!(counts.collect_vec(), [2, 1]);
 }
+
+#[test]
+fn no_test_of_a_reader_has_a_view_fail_on_a_row_that_it_hides() {
+    let mut database = Database::after(
+        "CREATE TABLE kinds (id int PRIMARY KEY, public bool); INSERT INTO kinds VALUES (1, true), (2, false);
+        CREATE TABLE attributes (id int PRIMARY KEY, kind int, value text);
+        INSERT INTO attributes VALUES (1, 1, '42'), (2, 2, 'secret');
+        CREATE MATERIALIZED VIEW scores WITH (key = 'id') AS
+          SELECT id, (SELECT max(value::int) FROM attributes WHERE kind = k.id) AS n FROM kinds k WHERE public;
+        CREATE VIEW plain AS
+          SELECT id, (SELECT max(value::int) FROM attributes WHERE kind = k.id) AS n FROM kinds k WHERE public",
+    );
+    for view in ["scores", "plain"] {
+        for (rest, count) in [
+            ("WHERE n = 42", 1),
+            ("WHERE n > 0", 1),
+            ("WHERE n IN (1, 42) OR id = 2", 1),
+            ("WHERE id = 2", 0),
+            ("WHERE id IN (1, 2)", 1),
+            ("WHERE id > 0", 1),
+            ("WHERE id IN (1, 2) AND n IS NOT NULL", 1),
+            ("WHERE n > 0 ORDER BY n DESC LIMIT 1", 1),
+            ("JOIN (VALUES (42)) v (n) USING (n)", 1),
+            ("WHERE n IN (SELECT id + 41 FROM kinds)", 1),
+        ] {
+            let rows = database.run(&format!("SELECT id FROM {view} {rest}"));
+            assert_eq!(rows.map(|it| it.len()), Ok(count), "{view} {rest}");
+        }
+    }
+}

@@ -32,7 +32,10 @@ pub(super) fn push(join: Plan, mut predicates: Vec<Expr>, movable: Movable) -> P
     let width = left.width();
     let is_left = |expr: &Expr| !expr.is_volatile() && reads_only(expr, |c| c < width);
     let is_right = |expr: &Expr| !expr.is_volatile() && reads_only(expr, |c| c >= width);
-    if kind == JoinKind::Left && predicates.iter().any(|p| p.is_null_rejecting(&|c| c >= width)) {
+    if kind == JoinKind::Left
+        && predicates.iter().any(|p| p.is_null_rejecting(&|c| c >= width))
+        && (matches!(movable, Movable::All) || !right.can_fail_on_a_row())
+    {
         kind = JoinKind::Inner;
     }
     let mut conditions = conditions(&on, residual, width);

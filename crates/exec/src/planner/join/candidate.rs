@@ -95,6 +95,14 @@ impl Planner<'_> {
                 Method::Merge(arguments.into_iter().map(Expr::Column).collect(), lists);
             return Ok(candidate);
         }
+        // Read whole, it could fail for a left row that has been dropped, such as one that a view hides.
+        if is_keyed
+            && source.kind != JoinKind::Inner
+            && source.plan.can_fail_on_a_row()
+            && !is_numbered
+        {
+            return Ok(candidate);
+        }
         let is_hashed = task.order.map(|order| order.hashed >> nth & 1 == 1);
         let is_settled = self.tries_left == 0 && !prefers_whole;
         let is_keyed = is_keyed && is_hashed != Some(true);

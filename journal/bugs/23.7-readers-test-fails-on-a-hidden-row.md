@@ -1,0 +1,15 @@
+# A reader's test made a view fail on a hidden row, and quote it
+
+**Status:** fixed
+
+**Found by** an independent test of release 0.4.
+
+**How it showed.** A view left out the private kinds of a table, and had a subquery with `max(value::int)`. Reading all of it worked. `WHERE n = 42` failed, and the error quoted a private value to a role that could read only the view. So did `WHERE id IN (1, 2)` on the same query as a plain view, which the new test found.
+
+**Cause.** The subquery is an outer join. The reader's test made that an inner join, which started from the subquery's groups. Or it made the groups seem few, and they were computed together and hashed.
+
+**Fix.** If the right side of an outer join can fail on a row, no test from outside its view makes the join inner. If that side can be looked up by key, it is, so only for the left rows that remain.
+
+**Cost.** Such a read cannot start from the subquery, and so may read every row of the view. If no index leads to the subquery's rows they are still computed together, for every reader alike, and `docs/security.md` says that a view's own expression can fail on a hidden row.
+
+**Test.** `no_test_of_a_reader_has_a_view_fail_on_a_row_that_it_hides` in `crates/exec/tests/exec/views.rs`.
