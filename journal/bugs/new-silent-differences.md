@@ -32,7 +32,7 @@ An independent test of those fixes found more, and about 150 further statements 
 | `x NOT IN (SELECT ...)` took the subquery's advisory locks though there was no `x`. So did a test against a subquery with `LIMIT 1` | Such a subquery is gated on its outer rows, like others. Its test had been merged into the join, which hid that it was a subquery's value |
 | A parameter's default of `current_setting('search_path')` gave its function's own path | It gives the caller's |
 
-**Left, and no wrong answer.** A shared query of one row that only draws may leave a gap in its sequence: to refuse it broke plain inserts. `CREATE TABLE AS` gives a column the base type of its domain.
+**Left, and no wrong answer.** A shared query of one row that only draws may leave a gap in its sequence: to refuse it broke plain inserts.
 Some statements are refused that need not be: about 6% of random readers of a shared query with effects, `ON CONFLICT` on an index of 0.2 whose pattern is no constant, and a view of 0.2 that sorts by an `hstore`.
 
 **What the last fix broke.** Only the whole of `make test` showed these.

@@ -2,12 +2,14 @@
 
 use pg_query::protobuf::{CreateTableAsStmt, ObjectType, SelectStmt};
 use pg_query::{Node, NodeEnum};
+use weir_plan::ObjectId;
 use weir_types::{Error, Result};
 
 use super::Binder;
+use super::query::Output;
 use crate::Statement;
 use crate::ast::{self, refuse};
-use crate::ddl::Ddl;
+use crate::ddl::{Ddl, TableQuery};
 
 /// The `CREATE TABLE AS` that `node` is, or stands for.
 pub(super) fn recognize(node: &NodeEnum) -> Option<CreateTableAsStmt> {
@@ -43,6 +45,13 @@ impl Binder<'_> {
             return Err(Error::unsupported("CREATE TABLE AS EXECUTE"));
         };
         let rows = self.query(select)?;
+        let domain = |column: &Output| {
+            let what =
+                format!("keeping \"{}\", which may be of a domain, in a new table", column.name);
+            self.require_known_domain(column.domain, &column.ty, &what)
+        };
+        let domains = rows.columns.iter().map(domain).collect::<Result<Vec<_>>>()?;
+        self.mentions.extend(domains.iter().flatten().copied().map(ObjectId::Domain));
         let (mut query, mut called) = (self.finish(rows)?, Vec::new());
         query.plan.visit_exprs_mut(&mut |node| called.extend(node.as_subplan()));
         self.attach(&mut query.plan, called);
@@ -51,6 +60,7 @@ impl Binder<'_> {
         let node = NodeEnum::CreateTableAsStmt(Box::new(create));
         let ddl =
             Ddl::new(&node, "", &self.resolver.zone, &self.viewpoint).ok_or_else(ast::malformed)?;
-        Ok(Statement::Ddl(ddl.with_query(query, self.collations.of_statement())))
+        let default_collation = self.collations.of_statement();
+        Ok(Statement::Ddl(ddl.with_query(TableQuery { query, domains, default_collation })))
     }
 }

@@ -15,13 +15,24 @@ use super::{Binder, Text};
 use crate::ast::{self, refuse};
 
 /// The domain that a value is of. Its type is only the base of that. Without one of these, the binder cannot tell.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Declared {
     As(DomainId),
     /// It is of no domain, and is no array of one.
     Plain,
     /// Whichever this column of a view has, if any. The catalog does not say.
     InView(ViewId, usize),
+}
+
+impl Declared {
+    /// That of a choice between values of `a` and `b`, which has a domain only if both have it.
+    pub fn common(a: Option<Declared>, b: Option<Declared>) -> Option<Declared> {
+        match (a, b) {
+            (Some(Declared::As(a)), Some(Declared::As(b))) if a != b => Some(Declared::Plain),
+            (Some(Declared::Plain), _) | (_, Some(Declared::Plain)) => Some(Declared::Plain),
+            _ => a.filter(|_| a == b),
+        }
+    }
 }
 
 /// The functions whose result has the very type of an argument, or of an argument's elements.
@@ -104,17 +115,27 @@ impl<'a> Binder<'a> {
 
     /// For `pg_typeof`, the oid of the domain of the last expression, whose base type is `ty`.
     pub(super) fn oid_of_last_domain(&self, ty: &Type) -> Result<Option<u32>> {
-        match self.resolved(self.last_domain) {
-            Some(Declared::As(id)) => {
-                // A definition could not print its name.
-                refuse(self.environment.is_none(), "pg_typeof of a domain in a definition")?;
-                Ok(Some(id.0))
-            }
+        let what = "pg_typeof of a value that may be of a domain, in this place,";
+        let domain = self.require_known_domain(self.last_domain, ty, what)?;
+        // A definition could not print its name.
+        let is_unprintable = domain.is_some() && self.environment.is_none();
+        refuse(is_unprintable, "pg_typeof of a domain in a definition")?;
+        Ok(domain.map(|id| id.0))
+    }
+
+    /// The domain of a value whose base type is `ty`, if it has one. If that cannot be told, `what` needs it is refused.
+    pub(super) fn require_known_domain(
+        &self,
+        declared: Option<Declared>,
+        ty: &Type,
+        what: &str,
+    ) -> Result<Option<DomainId>> {
+        match self.resolved(declared) {
+            Some(Declared::As(id)) => Ok(Some(id)),
             Some(_) => Ok(None),
-            None => {
-                let what = "pg_typeof of a value that may be of a domain, in this place,";
-                refuse(self.may_meet_domain_over(ty), what).map(|()| None)
-            }
+            None => refuse(self.may_meet_domain_over(ty), what)
+                .map(|()| None)
+                .map_err(|error| error.with_hint("Cast it to the type that you want.")),
         }
     }
 

@@ -9,6 +9,7 @@ use weir_types::{Error, Result, SqlState, Type};
 use super::Binder;
 use super::collation::Collation;
 use super::deferred::Stage;
+use super::domain::Declared;
 use super::from::Source;
 use super::order::Order;
 use super::scope::{Field, Relation, Scope};
@@ -30,11 +31,12 @@ struct Shared {
     ty: Type,
     /// Whether only the right side had that type already, with its length or scale.
     is_right_unchanged: bool,
+    domain: Option<Declared>,
 }
 
 impl Shared {
     fn into_field(self, column: usize, collation: Collation) -> Field {
-        Field { collation, ..Field::new(self.name, self.ty, column) }
+        Field { collation, domain: self.domain, ..Field::new(self.name, self.ty, column) }
     }
 }
 
@@ -147,17 +149,17 @@ impl Binder<'_> {
                     "column name \"{name}\" appears more than once in USING clause"
                 );
             }
-            let own = [&left.scope, &right.scope].map(|scope| {
-                let field = scope.fields.iter().find(|field| field.name == name);
-                field.map(|it| it.collation.clone()).unwrap_or_default()
-            });
+            let fields = [&left.scope, &right.scope]
+                .map(|scope| scope.fields.iter().find(|field| field.name == name));
+            let own = fields.map(|field| field.map(|it| it.collation.clone()).unwrap_or_default());
+            let [a, b] = fields.map(|field| field?.domain);
             let sides = [(&mut left.scope, "left"), (&mut right.scope, "right")];
             let sides = sides.map(|(scope, side)| take_field(scope, &name, side));
             let sides: Vec<Typed> = sides.into_iter().collect::<Result<_>>()?;
             for (collation, (_, ty)) in own.iter().zip(&sides) {
                 self.require_known_equality(collation, ty)?;
             }
-            let both = self.share(name, sides)?;
+            let both = self.share(name, sides, Declared::common(a, b))?;
             collations.push(self.collations.common(own.each_ref(), &both.ty));
             shared.push(both);
         }
@@ -198,13 +200,18 @@ impl Binder<'_> {
     }
 
     /// Merges the left and the right column called `name`.
-    fn share(&mut self, name: String, mut sides: Vec<Typed>) -> Result<Shared> {
+    fn share(
+        &mut self,
+        name: String,
+        mut sides: Vec<Typed>,
+        domain: Option<Declared>,
+    ) -> Result<Shared> {
         let (mut converted, ty) = self.resolver.unify("JOIN/USING", sides.clone())?;
         let (left, right) = (converted.remove(0), converted.remove(0));
         let is_right_unchanged = sides[0].1 != ty && sides[1].1 == ty;
         // They are compared as they were: the common type may round one, or treat its padding otherwise than `=` does.
         let (a, b) = self.resolver.comparable("=", sides.remove(0), sides.remove(0))?;
-        Ok(Shared { name, left, right, equality: a.equals(b), ty, is_right_unchanged })
+        Ok(Shared { name, left, right, equality: a.equals(b), ty, is_right_unchanged, domain })
     }
 
     /// Adds a column that tells the rows of `left` from padding, unless one of its keys does. A full join could

@@ -62,7 +62,13 @@ impl Rows {
         self
     }
 
-    /// Those of its columns.
+    /// Gives their `domains` to its columns.
+    fn of_domains(mut self, domains: Vec<Option<Declared>>) -> Rows {
+        self.columns.iter_mut().zip(domains).for_each(|(column, it)| column.domain = it);
+        self
+    }
+
+    /// The collations of its columns.
     pub fn collations(&self) -> Vec<Collation> {
         self.columns.iter().map(|column| column.collation.clone()).collect()
     }
@@ -268,6 +274,9 @@ impl Binder<'_> {
             return recursion.finish(select, left, right.plan.project(of_right), &types);
         }
         let outputs = left.columns.iter().map(|column| &*column.name).zip(types);
+        let sides = left.columns.iter().zip(&right.columns);
+        let domains = sides.map(|(a, b)| Declared::common(a.domain, b.domain)).collect();
+        let rows_of = |plan| Rows::new(plan, outputs).collated(collations).of_domains(domains);
         let is_as_it_is = of_left == columns(0..width);
         if kind.is_none() && select.all {
             let mut branches = Branches::new(width);
@@ -280,7 +289,7 @@ impl Binder<'_> {
             self.find_spare_keys(&right.plan, &mut right.order)?;
             branches.push(right.plan, of_right, right.order);
             let (plan, order) = branches.finish();
-            return Ok(Rows { order, ..Rows::new(plan, outputs).collated(collations) });
+            return Ok(Rows { order, ..rows_of(plan) });
         }
         let is_as_it_is = is_as_it_is && left.plan.width() == width;
         let a = if is_as_it_is { left.plan } else { left.plan.project(of_left) };
@@ -296,25 +305,27 @@ impl Binder<'_> {
             Some(kind) if select.all => {
                 let (a, b) = (number_copies(a), number_copies(b));
                 let plan = shielded(a.join(kind, b, same_prefix(width + 1), None));
-                return Ok(Rows {
-                    order: Order::arbitrary(0..=width),
-                    ..Rows::new(plan, outputs).collated(collations)
-                });
+                return Ok(Rows { order: Order::arbitrary(0..=width), ..rows_of(plan) });
             }
             Some(kind) => shielded(distinct(a).join(kind, b, same_prefix(width), None)),
         };
-        Ok(Rows::new(plan, outputs).collated(collations))
+        Ok(rows_of(plan))
     }
 
     fn values(&mut self, lists: &[Node]) -> Result<Rows> {
         let (mut rows, mut collations) = (Vec::<Vec<Typed>>::new(), Vec::new());
+        let mut domains = Vec::new();
         for list in lists {
             let items = &cast!(list, List).items;
             refuse(items.iter().any(ends_in_star), "a star in VALUES")?;
             collations.resize(items.len(), Collation::default());
             let bind = |binder: &mut Self| {
-                let value = |(item, so_far): (_, &mut Collation)| {
+                let value = |(nth, (item, so_far)): (usize, (_, &mut Collation))| {
                     let (value, own) = binder.column_value(item)?;
+                    match domains.get_mut(nth) {
+                        Some(domain) => *domain = Declared::common(*domain, binder.last_domain),
+                        None => domains.push(binder.last_domain),
+                    }
                     if lists.len() > 1 {
                         binder.require_known_type(&own, "VALUES with a value")?;
                     }
@@ -324,7 +335,7 @@ impl Binder<'_> {
                     }
                     Ok(value)
                 };
-                items.iter().zip(&mut collations).map(value).collect()
+                items.iter().zip(&mut collations).enumerate().map(value).collect()
             };
             rows.push(self.within(Scope::default(), bind)?);
         }
@@ -343,10 +354,8 @@ impl Binder<'_> {
         let names: Vec<String> = (1..=width).map(|number| format!("column{number}")).collect();
         let order = if lists.len() > 1 { Order::position(width) } else { Order::default() };
         let plan = self.constant(converted, width + 1)?;
-        Ok(Rows {
-            order,
-            ..Rows::new(plan, names.iter().map(|name| &**name).zip(types)).collated(collations)
-        })
+        let rows = Rows::new(plan, names.iter().map(|name| &**name).zip(types));
+        Ok(Rows { order, ..rows.collated(collations).of_domains(domains) })
     }
 
     /// Rows that are written out, in that order, though they may hold subqueries.

@@ -8,7 +8,7 @@ use weir_plan::{
     Check, Column, Definition, Edit, Fill, FillSource, Generated, Index, Object, ObjectId,
     OutputColumn, Partial, Privilege, Query, Sequence,
 };
-use weir_types::{IndexId, Result, TableId, fuel};
+use weir_types::{DomainId, IndexId, Result, TableId, fuel};
 
 use super::editor::{Editor, index_name_parts, name_parts, wrong_kind};
 use super::storage;
@@ -23,6 +23,15 @@ const DEFAULTS: u32 = 1 << 3;
 const GENERATED: u32 = 1 << 4;
 const IDENTITY: u32 = 1 << 5;
 const INDEXES: u32 = 1 << 6;
+
+/// The query of `CREATE TABLE AS`, with what its table keeps of it beyond names and types.
+#[derive(Debug)]
+pub(crate) struct TableQuery {
+    pub query: Query,
+    /// That of each of its columns.
+    pub domains: Vec<Option<DomainId>>,
+    pub default_collation: weir_plan::DefaultCollation,
+}
 
 /// A table whose columns have been copied to a new one.
 pub(super) struct Likeness {
@@ -178,8 +187,7 @@ impl Editor {
     pub(super) fn create_table_as(
         &mut self,
         create: &CreateTableAsStmt,
-        query: &Query,
-        default_collation: &weir_plan::DefaultCollation,
+        TableQuery { query, domains, default_collation }: &TableQuery,
     ) -> Result<Option<Fill>> {
         let into = ast::required(&create.into)?;
         storage::check_place(&into.table_space_name, &into.access_method)?;
@@ -190,6 +198,15 @@ impl Editor {
         self.set_commit_action(id, into.on_commit())?;
         self.edit_table(id, |table| table.default_collation.clone_from(default_collation));
         self.add_outputs(id, &query.columns, &ast::names(&into.col_names)?)?;
+        let precision = |id: &DomainId| self.catalog.domain(*id)?.base.precision;
+        let precisions = Vec::from_iter(domains.iter().map(|it| it.as_ref().and_then(precision)));
+        self.edit_table(id, |table| {
+            for (column, (domain, precision)) in
+                table.columns.iter_mut().zip(domains.iter().zip(precisions))
+            {
+                (column.domain, column.precision) = (*domain, precision);
+            }
+        });
         self.add_row_id(id, self.table(id).primary)?;
         let row = (0..query.columns.len()).map(Expr::Column).chain([Expr::NULL]).collect();
         let source = FillSource::Query(Box::new(query.clone()));

@@ -56,7 +56,7 @@ use pg_query::protobuf::{
     AlterRoleSetStmt, AlterTableType, DropBehavior, DropStmt, ObjectType, Token,
 };
 use pg_query::{Node, NodeEnum};
-use weir_plan::{Advice, Catalog, Fill, Query, Reader, SearchPath, View};
+use weir_plan::{Advice, Catalog, Fill, Reader, SearchPath, View};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Notice, Result, SqlState, panics};
 
@@ -68,6 +68,7 @@ pub(crate) use self::editor::describe;
 pub use self::foreign::remark;
 pub use self::index::unused;
 pub use self::integrity::check_integrity;
+pub(crate) use self::like::TableQuery;
 pub(crate) use self::orphans::acting_owner;
 pub use self::outdated::{outdated, rebind, refuse};
 pub use self::renew::{OldRows, renew, renew_indexes};
@@ -114,9 +115,7 @@ pub struct Ddl {
     /// If it is in a `DO` block, the errors that this passes over.
     tolerated: Option<Vec<SqlState>>,
     /// The query of `CREATE TABLE AS`. Like any other query, it was bound to one catalog.
-    query: Option<Arc<Query>>,
-    /// The default collation of that query, which its table keeps.
-    default_collation: weir_plan::DefaultCollation,
+    query: Option<Arc<TableQuery>>,
 }
 
 /// What a statement comes to.
@@ -209,7 +208,6 @@ impl Ddl {
             is_superusers: viewpoint.is_superuser(),
             is_subscriptions: false,
             query: None,
-            default_collation: Default::default(),
             checks_bodies: false,
             has_iso_intervals: false,
             may_be_sparse: false,
@@ -237,12 +235,8 @@ impl Ddl {
     }
 
     /// `CREATE TABLE AS`, with its `query` bound.
-    pub(crate) fn with_query(
-        self,
-        query: Query,
-        default_collation: weir_plan::DefaultCollation,
-    ) -> Ddl {
-        Ddl { query: Some(Arc::new(query)), default_collation, ..self }
+    pub(crate) fn with_query(self, query: TableQuery) -> Ddl {
+        Ddl { query: Some(Arc::new(query)), ..self }
     }
 
     /// Whether it is `CREATE TABLE AS`, whose query only a transaction can run.
@@ -396,9 +390,9 @@ impl Ddl {
             NodeEnum::AlterDefaultPrivilegesStmt(alter) => editor.alter_default_privileges(alter),
             NodeEnum::GrantRoleStmt(grant) => editor.grant_roles(grant),
             NodeEnum::CreateStmt(create) => editor.create_table(create),
-            NodeEnum::CreateTableAsStmt(create) if let Some(query) = &self.query => editor
-                .create_table_as(create, query, &self.default_collation)
-                .map(|rows| fill = rows),
+            NodeEnum::CreateTableAsStmt(create) if let Some(query) = &self.query => {
+                editor.create_table_as(create, query).map(|rows| fill = rows)
+            }
             NodeEnum::TruncateStmt(truncate) => editor.truncate_and_restart(truncate),
             NodeEnum::AlterSeqStmt(alter) => editor.alter_sequence(alter),
             NodeEnum::CommentStmt(comment) => editor.comment(comment),
