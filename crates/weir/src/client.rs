@@ -20,7 +20,7 @@ const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
 const POSTGRES_PORT: u16 = 5432;
 const PLAIN_SETTINGS: &str = r#"SET statement_timeout = 0; SET lock_timeout = 0;
     SET idle_in_transaction_session_timeout = 0; SET ROLE NONE; SET search_path = "$user", public;
-    SET timezone = 'UTC'; SET synchronous_commit = on; SET weir.consistency = 'auto';
+    SET timezone = 'UTC'; SET synchronous_commit = on; SET weir.consistency = 'strict';
     SET default_transaction_read_only = off; SET default_transaction_isolation = 'serializable'"#;
 
 /// A worker, and what to show it.
@@ -64,11 +64,25 @@ impl<'a> Gateway<'a> {
     }
 
     /// A session that can name the relations of every database, if its role is a superuser. No setting that
-    /// the database or the role has stored for applications bears on it.
+    /// the cluster, the database or the role has stored for applications bears on it, so it misses no acknowledged write.
     pub async fn connect_to_all_databases(&self) -> Result<Client> {
+        self.connect_plainly("on").await
+    }
+
+    /// Likewise, but names mean what they do in the URL's database.
+    pub async fn connect_to_own_database(&self) -> Result<Client> {
+        self.connect_plainly("off").await
+    }
+
+    async fn connect_plainly(&self, all_databases: &str) -> Result<Client> {
         let client = self.connect().await?;
-        let set = format!("{PLAIN_SETTINGS}; SET {} = on", weir_sql::ALL_DATABASES);
+        let set = format!("{PLAIN_SETTINGS}; SET {} = {all_databases}", weir_sql::ALL_DATABASES);
         client.batch_execute(&set).await.map_err(explain).map(|()| client)
+    }
+
+    /// The one that the URL names. As in PostgreSQL, that is by default the role's namesake.
+    pub fn database(&self) -> Option<&str> {
+        self.config.get_dbname().or(self.config.get_user())
     }
 
     /// A connection to the worker, which is under TLS already if there are certificates.

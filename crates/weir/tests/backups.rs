@@ -3,6 +3,8 @@
 #[path = "backups/buckets.rs"]
 mod buckets;
 mod dumps;
+#[path = "backups/mishaps.rs"]
+mod mishaps;
 mod releases;
 
 use std::collections::BTreeMap;

@@ -22,7 +22,7 @@ impl Backup {
     async fn write() -> anyhow::Result<Self> {
         let folder = new_folder();
         let archive = Archive::create(Arc::new(Folder(folder.path().into())), true).await?;
-        let mut part = archive.write(0, "public.t")?;
+        let mut part = archive.write("public.t")?;
         part.push(ROWS).await?;
         let manifest = Manifest {
             position: 12,

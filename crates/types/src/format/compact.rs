@@ -2,11 +2,11 @@
 //!
 //! A row is limited by what it takes to store, but escapes within escapes make its text up to nine times that, and
 //! long numbers and padding far more. Workers that accepted the row would have no room for such a line.
-//! The form is the one that stores keep. It is checked only for its kind and depth, so only a superuser may send it.
+//! The form is the one that stores keep. It is checked against its column's type, but not as strictly as text, so only a superuser may send it.
 
 use postcard::experimental::serialized_size;
 
-use crate::{Error, Json, Result, SqlState, Type, Value, decode};
+use crate::{Error, Json, JsonText, Result, SqlState, Type, Value, decode};
 
 /// A row whose text is no longer than this is always written as text, which anything can read.
 const MAX_PLAIN_ROW_BYTES: usize = 1 << 20;
@@ -36,15 +36,23 @@ pub fn compact_row<'a>(
 }
 
 impl Value {
-    /// Reads a form that [`compact_row`] gave.
+    /// Reads a form that [`compact_row`] gave, perhaps for a column of a wider type than `ty`.
     pub fn parse_compact(ty: &Type, bytes: &[u8]) -> Result<Value> {
         let value = decode(bytes).ok().filter(|value| is_of(value, ty));
-        value.ok_or_else(|| {
-            Error::new(
-                SqlState::BAD_COPY_FILE_FORMAT,
-                format!("invalid compact value of type {ty}"),
-            )
-        })
+        let message = || format!("invalid compact value of type {ty}");
+        as_if_read(&value.ok_or_else(|| Error::new(SqlState::BAD_COPY_FILE_FORMAT, message()))?, ty)
+    }
+}
+
+/// What the text of `value`, which [is of](is_of) `ty`, would be read as.
+fn as_if_read(value: &Value, ty: &Type) -> Result<Value> {
+    match (value, ty) {
+        (Value::Array(all), Type::Array(ty)) => {
+            Ok(Value::Array(all.iter().map(|it| as_if_read(it, ty)).collect::<Result<_>>()?))
+        }
+        (Value::Text(text), Type::Json) => JsonText::new(text).map(|_| value.clone()),
+        (Value::Float(_), Type::Float4) => Value::parse_text(ty, &value.to_text(&Type::Float8)),
+        _ => value.clone().fit(ty, false),
     }
 }
 
@@ -128,6 +136,28 @@ mod tests {
         assert_eq!(form_of(Type::Uuid, &"7".repeat(32)).unwrap(), [&[7][..], &[119; 16]].concat());
         assert_eq!(form_of(Type::Timestamp, "1970-01-01 00:00:00.000001").unwrap(), [9, 2]);
         assert_eq!(form_of(Type::Interval, "1 mon 2 days 0.000003 s").unwrap(), [10, 2, 4, 6]);
+    }
+
+    #[test]
+    fn a_narrower_column_reads_the_form_as_it_would_the_text() {
+        let narrow = |name| Type::spelled(name).unwrap();
+        let numeric = narrow("numeric(5,2)");
+        for (from, to, texts) in [
+            (Type::Text, Type::Json, &["[1]", "a"][..]),
+            (Type::Text, Type::Varchar(Some(2)), &["ab ", "abc"]),
+            (Type::Text, narrow("name"), &[&"x".repeat(99)]),
+            (Type::Numeric(None), numeric, &["1.234", "1e200"]),
+            (Type::Float8, Type::Float4, &["0.1", "1e200", "-0", "NaN"]),
+        ] {
+            for text in texts {
+                let array = Value::from(vec![Value::parse_text(&from, text).unwrap(), Value::Null]);
+                let (form, to) = (postcard::to_stdvec(&array).unwrap(), Type::array(to.clone()));
+                let expected = Value::parse_text(&to, &array.to_text(&Type::array(from.clone())));
+                let [found, expected] =
+                    [Value::parse_compact(&to, &form), expected].map(|it| it.map_err(|it| it.code));
+                assert_eq!(found, expected, "{text} as {to}");
+            }
+        }
     }
 
     #[test]

@@ -11,9 +11,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
-use object_store::{BackoffConfig, Error, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{BackoffConfig, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use tokio::io::AsyncWriteExt;
-use weir_net::Host;
+use tokio::time::{Instant, sleep};
 
 use super::archive::{Chunks, Place, Upload};
 
@@ -58,13 +58,9 @@ impl Bucket {
         };
         let bucket =
             Self { url, prefix, patient: store(usize::MAX)?, hasty: store(HASTY_RETRIES)? };
-        let listed = bucket.is_empty(&bucket.hasty).await;
+        let listed = bucket.hasty.list(Some(&bucket.prefix)).try_next().await;
         listed.with_context(|| format!("cannot list {bucket}: see the AWS_* variables"))?;
         Ok(bucket)
-    }
-
-    async fn is_empty(&self, store: &Arc<dyn ObjectStore>) -> Result<bool> {
-        Ok(store.list(Some(&self.prefix)).try_next().await?.is_none())
     }
 
     fn path(&self, name: &str) -> Path {
@@ -89,9 +85,14 @@ fn check_endpoint(endpoint: &str) -> Result<()> {
 
 #[async_trait]
 impl Place for Bucket {
-    async fn claim(&self) -> Result<String> {
-        ensure!(self.is_empty(&self.patient).await?, "{self} is not empty");
-        Ok(format!("{:08x}-", Host::real().random() as u32))
+    async fn is_empty(&self, except: Option<&str>) -> Result<bool> {
+        let except = except.map(|name| self.path(name));
+        let objects = self.patient.list(Some(&self.prefix));
+        Ok(objects.try_all(|it| std::future::ready(Some(it.location) == except)).await?)
+    }
+
+    fn overwrites(&self) -> bool {
+        true
     }
 
     fn create(&self, name: &str) -> Result<Box<dyn Upload>> {
@@ -99,11 +100,27 @@ impl Place for Bucket {
         Ok(Box::new(Object(Some(writer.with_max_concurrency(PIECES_IN_FLIGHT)))))
     }
 
-    async fn publish(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        ensure!(self.open(name).await?.is_none(), "another backup has been made there meanwhile");
-        let mut object = self.create(name)?;
-        object.push(bytes.into()).await?;
-        object.finish().await
+    async fn publish(&self, name: &str, bytes: Vec<u8>) -> Result<bool> {
+        let (path, bytes, deadline) =
+            (self.path(name), Bytes::from(bytes), Instant::now() + OUTAGE);
+        loop {
+            let put = self.patient.put_opts(&path, bytes.clone().into(), PutMode::Create.into());
+            let Err(error) = put.await else { return Ok(true) };
+            if matches!(
+                error,
+                Error::PermissionDenied { .. }
+                    | Error::Unauthenticated { .. }
+                    | Error::NotImplemented { .. }
+            ) {
+                return Err(error.into());
+            }
+            // The request may have been carried out, and its reply lost.
+            match (self as &dyn Place).read(name).await? {
+                Some(found) => return Ok(found == bytes),
+                None if Instant::now() < deadline => sleep(LONGEST_PAUSE).await,
+                None => return Err(error.into()),
+            }
+        }
     }
 
     async fn open(&self, name: &str) -> Result<Option<Chunks>> {

@@ -6,7 +6,7 @@
 use anyhow::{Context as _, Result, bail, ensure};
 use indicatif::ProgressBar;
 use weir_expr::{Context, Expr};
-use weir_plan::{Catalog, SearchPath};
+use weir_plan::{Catalog, NamespaceId, SearchPath};
 use weir_postgres::CopyReader;
 use weir_sql::{Environment, Statement};
 use weir_types::{Budget, Row};
@@ -18,8 +18,8 @@ use super::restore::{begin_call, copy_of, finish_call};
 /// The longest number that a run can have.
 const RUN: i64 = i64::MAX;
 
-/// A session of `weir restore`.
-struct Session;
+/// A session of `weir restore`, in which plain names are of this database.
+struct Session(NamespaceId);
 
 impl Environment for Session {
     fn setting(&self, _: &str) -> Option<String> {
@@ -27,13 +27,17 @@ impl Environment for Session {
     }
 
     fn path(&self) -> SearchPath {
-        SearchPath { crosses_databases: true, ..SearchPath::default() }
+        SearchPath { database: self.0, crosses_databases: true, ..SearchPath::default() }
     }
 }
 
-pub fn bind(sql: &str, catalog: &Catalog) -> Result<Statement> {
+fn bind(sql: &str, catalog: &Catalog) -> Result<Statement> {
+    bind_in(NamespaceId::WEIR, sql, catalog)
+}
+
+pub fn bind_in(database: NamespaceId, sql: &str, catalog: &Catalog) -> Result<Statement> {
     let [parsed] = &weir_sql::parse(sql)?[..] else { bail!("it is not one statement") };
-    Ok(weir_sql::bind(parsed, catalog, &[], &Session)?.statement)
+    Ok(weir_sql::bind(parsed, catalog, &[], &Session(database))?.statement)
 }
 
 fn apply(call: &str, catalog: &Catalog) -> Result<Catalog> {

@@ -84,7 +84,11 @@ impl Backup {
         let format = begun.manifest.image.split_once(':').and_then(|(it, _)| it.parse().ok());
         let compresses = !self.no_compress && format >= Some(FIRST_COMPRESSED_IMAGE);
         let archive = Archive::create(dir.clone(), compresses).await?;
-        let failed = || format!("{dir} is not a backup; remove it, and run this again");
+        let failed = || {
+            format!(
+                "what this run has left in {dir} is not a backup; run it again with an empty place"
+            )
+        };
         let is_partial =
             unless_stopped(self.complete(begun, &archive)).await.with_context(failed)?;
         ensure!(

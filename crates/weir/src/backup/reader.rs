@@ -6,7 +6,6 @@
 use std::fmt;
 use std::num::NonZeroU64;
 use std::pin::pin;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -59,7 +58,6 @@ pub struct Reader {
     cluster: String,
     position: i64,
     tables: Vec<String>,
-    parts_begun: AtomicUsize,
     bar: ProgressBar,
     max_rate: Option<NonZeroU64>,
     paced: Mutex<Instant>,
@@ -124,7 +122,6 @@ impl Reader {
             cluster: cluster.to_owned(),
             position: manifest.position,
             tables: manifest.tables.clone(),
-            parts_begun: AtomicUsize::new(0),
             bar: bar("Backing up", None, COUNTER),
             max_rate,
             paced: Instant::now().into(),
@@ -133,9 +130,7 @@ impl Reader {
         let parts = reader.read_all(clients, &mut tasks).await;
         tasks.shutdown().await;
         reader.bar.finish_and_clear();
-        let (begun, kept) =
-            (reader.parts_begun.load(Relaxed), parts.as_deref().unwrap_or_default());
-        if let Err(error) = archive.discard(begun, kept).await {
+        if let Err(error) = archive.discard(parts.as_deref().unwrap_or_default()).await {
             out!("WARNING: some files that no manifest names may be left: {error:#}")?;
         }
         parts
@@ -229,7 +224,7 @@ impl Reader {
         let copy = format!("COPY {table} TO STDOUT (weir_compact)");
         // The protocol gives each row a message of its own.
         let mut rows = pin!(session.reply(session.client.copy_out(&copy)).await?);
-        let begin = || self.archive.write(self.parts_begun.fetch_add(1, Relaxed), table);
+        let begin = || self.archive.write(table);
         let (mut parts, mut writer, mut unpaced_bytes) = (Vec::new(), begin()?, 0);
         while let Some(row) = session.reply(rows.try_next()).await? {
             if writer.push(&row).await? >= PART_BYTES {

@@ -24,7 +24,7 @@ use super::archive::{Archive, Manifest, Part};
 use super::location::Location;
 use super::patience::{Patience, patiently};
 use super::progress::{BAR, bar};
-use super::table::Table;
+use super::table::{Table, names_database};
 use super::{Workers, check, summary, unless_stopped};
 use crate::client::{code_of, explain};
 use crate::migrate::show_progress;
@@ -57,7 +57,7 @@ pub struct Restore {
     /// Only checks that the backup is complete and undamaged, and that its schema and rows can be read. It needs no cluster.
     #[arg(long)]
     check: bool,
-    /// Restores only the rows of this table, as SQL names it. The cluster may be in use, and must have that table, with no rows.
+    /// Restores only the rows of this table, as SQL names it in the URL's database. The cluster may be in use, and must have that table, with no rows.
     #[arg(long, value_name = "NAME")]
     table: Option<String>,
     /// Puts those rows in this empty table instead.
@@ -69,7 +69,8 @@ impl Restore {
     pub async fn run(self) -> Result<()> {
         let (archive, mut manifest) = Archive::open(self.place.reach().await?).await?;
         let catalog = check::schema(&manifest)?;
-        let table = self.table.as_ref().map(|name| Table::find(name, &catalog)).transpose()?;
+        let find = |name| Table::find(name, self.workers.first()?.database(), &catalog);
+        let table = self.table.as_deref().map(find).transpose()?;
         manifest.parts.retain(|part| table.as_ref().is_none_or(|it| it.name == part.table));
         check::rows(&archive, &manifest, &catalog).await?;
         out!("Checked {}", summary(&manifest))?;
@@ -86,7 +87,10 @@ impl Restore {
         archive: Archive,
         manifest: Manifest,
     ) -> Result<()> {
-        let connect = async || self.workers.first()?.connect_to_all_databases().await;
+        let connect = async || match self.into.as_deref().is_none_or(names_database) {
+            true => self.workers.first()?.connect_to_all_databases().await,
+            false => self.workers.first()?.connect_to_own_database().await,
+        };
         let (client, target) =
             (patiently(connect).await?, self.into.as_ref().unwrap_or(&table.name));
         let loaded = unless_stopped(table.load(&client, target, &archive, &manifest)).await;
@@ -161,7 +165,6 @@ pub(super) fn copy_of(part: &Part) -> String {
 
 /// Begins a run, which ends any earlier one, and gives its number.
 async fn take_over(client: &Client, manifest: &Manifest) -> Result<i64> {
-    execute(client, "SET weir.consistency = 'strict'").await?;
     let current = async || client.query_opt(CURRENT_RUN, &[&RESTORE_MARKER]).await.map_err(explain);
     let previous = patiently(current).await?.map_or(Ok(0), |row| row.try_get(0))?;
     // A count would not tell this run from one in another cluster.

@@ -117,6 +117,18 @@ fn a_backup_outlasts_a_restart_of_the_s3_server_and_fails_without_it() -> Result
 }
 
 #[test]
+fn a_run_has_claimed_its_prefix_before_any_of_its_rows_are_there() -> Result<()> {
+    let (s3, source) = (S3::start()?, cluster(1)?);
+    add_noise(&mut source.workers[0].connect()?)?;
+    let backup = |workers: &[SocketAddr]| in_bucket(&s3, "backup", PLACE, workers);
+    let (first, hold) = held_command(backup, &[], source.workers[0].sql(), 1_000_000)?;
+    fails(backup(&addresses(&source)).output(), "is not empty");
+    drop(hold);
+    succeeds(first.wait_with_output());
+    Ok(())
+}
+
+#[test]
 fn a_wrong_bucket_key_or_endpoint_is_explained() -> Result<()> {
     let mut s3 = S3::start()?;
     let check = |s3: &S3, place| {

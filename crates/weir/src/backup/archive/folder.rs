@@ -6,7 +6,7 @@ use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -22,37 +22,49 @@ impl fmt::Display for Folder {
 }
 
 impl Folder {
-    fn new_file(&self, name: &str) -> Result<File> {
+    /// `None` if it exists.
+    fn new_file(&self, name: &str) -> Result<Option<File>> {
         let path = self.0.join(name);
-        let file = File::options().write(true).create_new(true).mode(0o600).open(&path);
-        file.with_context(|| format!("cannot make {}", path.display()))
+        match File::options().write(true).create_new(true).mode(0o600).open(&path) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(None),
+            file => file.map(Some).with_context(|| format!("cannot make {}", path.display())),
+        }
     }
 }
 
 #[async_trait]
 impl Place for Folder {
-    async fn claim(&self) -> Result<String> {
+    async fn is_empty(&self, except: Option<&str>) -> Result<bool> {
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&self.0);
         made.with_context(|| format!("cannot make {self}"))?;
-        ensure!(fs::read_dir(&self.0)?.next().is_none(), "{self} is not empty");
-        // A rival fails at the first name that both make.
-        Ok(String::new())
+        Ok(fs::read_dir(&self.0)?
+            .all(|it| it.is_ok_and(|it| except.is_some_and(|name| it.file_name() == name))))
+    }
+
+    fn overwrites(&self) -> bool {
+        false
     }
 
     fn create(&self, name: &str) -> Result<Box<dyn Upload>> {
-        Ok(Box::new(self.new_file(name)?))
+        Ok(Box::new(self.new_file(name)?.context("another backup is being made there")?))
     }
 
-    async fn publish(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+    async fn publish(&self, name: &str, bytes: Vec<u8>) -> Result<bool> {
         let (draft, folder) = (format!("{name}.new"), self.0.canonicalize()?);
-        let mut file = self.new_file(&draft)?;
+        // Only whoever has made the draft can give a file that name.
+        let Some(mut file) = self.new_file(&draft)? else { return Ok(false) };
+        if folder.join(name).try_exists()? {
+            fs::remove_file(folder.join(draft))?;
+            return Ok(false);
+        }
         file.write_all(&bytes)?;
         file.sync_all()?;
         File::open(&folder)?.sync_all()?;
         fs::rename(folder.join(draft), folder.join(name))?;
         // Any of the folders above may be new, and one that cannot be opened is not.
         let mut folders = folder.ancestors().map_while(|dir| File::open(dir).ok());
-        Ok(folders.try_for_each(|dir| dir.sync_all())?)
+        folders.try_for_each(|dir| dir.sync_all())?;
+        Ok(true)
     }
 
     async fn open(&self, name: &str) -> Result<Option<Chunks>> {

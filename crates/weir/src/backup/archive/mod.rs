@@ -2,13 +2,15 @@
 //!
 //! The manifest appears last and at once, when all that it names is durable. So a [`Place`] has a whole
 //! backup exactly if it has one, and every byte of it is under a checksum.
+//!
+//! A run *claims* its place before it writes, by a file that only one can make, and removes only files that it has made.
 
 mod folder;
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io::Write;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
@@ -17,6 +19,7 @@ use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use weir_net::Host;
 use zstd::stream::raw::{Decoder, Operation};
 use zstd::stream::write::Encoder;
 
@@ -26,6 +29,7 @@ pub use self::folder::Folder;
 const PLAIN_FORMAT: u32 = 1;
 const FORMAT: u32 = 2;
 const MANIFEST: &str = "manifest.json";
+const CLAIM: &str = "unfinished";
 const COMPRESSED: &str = ".zst";
 /// Quick enough that a session's worker stays its limit.
 const ZSTD_LEVEL: i32 = 1;
@@ -37,15 +41,25 @@ pub type Chunks = BoxStream<'static, Result<Bytes>>;
 /// Where the files of one backup are.
 #[async_trait]
 pub trait Place: Display + Send + Sync {
-    /// Fails unless it is empty. Gives what the names of parts must begin with, so that a rival overwrites none.
-    async fn claim(&self) -> Result<String>;
+    /// Whether it has no files, other than one called `except`.
+    async fn is_empty(&self, except: Option<&str>) -> Result<bool>;
+    /// Whether [`create`](Self::create) would replace a file that exists. Otherwise it fails.
+    fn overwrites(&self) -> bool;
     fn create(&self, name: &str) -> Result<Box<dyn Upload>>;
-    /// Makes a whole file appear at once, and for good.
-    async fn publish(&self, name: &str, bytes: Vec<u8>) -> Result<()>;
+    /// Makes a whole file appear at once, and for good. Says false if another has that name.
+    async fn publish(&self, name: &str, bytes: Vec<u8>) -> Result<bool>;
     /// `None` if there is no such file.
     async fn open(&self, name: &str) -> Result<Option<Chunks>>;
     /// Removes those of the files that exist.
     async fn remove(&self, names: Vec<String>) -> Result<()>;
+}
+
+impl dyn Place {
+    /// The whole of a file, if it exists.
+    pub async fn read(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let Some(chunks) = self.open(name).await? else { return Ok(None) };
+        chunks.map_ok(Vec::from).try_concat().await.map(Some)
+    }
 }
 
 /// A file that is being written.
@@ -127,25 +141,42 @@ impl Part {
 #[derive(Clone)]
 pub struct Archive {
     place: Arc<dyn Place>,
-    /// What the names of new parts begin and end with.
-    prefix: String,
+    /// Empty if the backup is only read.
+    run: Arc<Run>,
+}
+
+/// One run of `weir backup`.
+#[derive(Default)]
+struct Run {
+    /// What its claim holds.
+    id: String,
     suffix: &'static str,
+    /// The files of all the parts that it has begun. No name is used twice, since a removal may take effect late.
+    begun: Mutex<Vec<String>>,
 }
 
 impl Archive {
-    /// Takes a place that is empty or does not exist.
+    /// Claims a place that is empty or does not exist.
     pub async fn create(place: Arc<dyn Place>, compresses: bool) -> Result<Archive> {
         let suffix = if compresses { COMPRESSED } else { "" };
-        Ok(Archive { prefix: place.claim().await?, suffix, place })
+        let id = format!("{:08x}", Host::real().random() as u32);
+        let is_claimed =
+            place.is_empty(None).await? && place.publish(CLAIM, id.clone().into()).await?;
+        ensure!(is_claimed, "{place} is not empty");
+        // A whole backup may have been made since the first look.
+        if !place.is_empty(Some(CLAIM)).await? {
+            place.remove(vec![CLAIM.to_owned()]).await?;
+            bail!("{place} is not empty");
+        }
+        Ok(Archive { place, run: Arc::new(Run { id, suffix, ..Run::default() }) })
     }
 
     /// Reads the manifest of a whole backup.
     pub async fn open(place: Arc<dyn Place>) -> Result<(Archive, Manifest)> {
         let unreadable = || format!("cannot read {place}/{MANIFEST}");
-        let Some(chunks) = place.open(MANIFEST).await.with_context(unreadable)? else {
+        let Some(json) = place.read(MANIFEST).await.with_context(unreadable)? else {
             bail!("{place} is not a complete backup: it has no {MANIFEST}")
         };
-        let json = chunks.map_ok(Vec::from).try_concat().await.with_context(unreadable)?;
         let damaged = || format!("{MANIFEST} is damaged");
         let Header { format } = serde_json::from_slice(&json).with_context(damaged)?;
         ensure!(
@@ -154,16 +185,21 @@ impl Archive {
         );
         let Sealed { sha256, backup, .. } = serde_json::from_slice(&json).with_context(damaged)?;
         ensure!(sha256 == backup.checksum()? && format == backup.format(), damaged());
-        Ok((Archive { place, prefix: String::new(), suffix: "" }, backup))
+        Ok((Archive { place, run: Arc::default() }, backup))
     }
 
-    /// Begins the `number`-th part.
-    pub fn write(&self, number: usize, table: &str) -> Result<PartWriter> {
-        let (table, file) = (table.to_owned(), self.file_of(number));
+    /// Begins the next part.
+    pub fn write(&self, table: &str) -> Result<PartWriter> {
+        let Run { id, suffix, begun } = &*self.run;
+        let mut begun = begun.lock().expect("nothing panics with it");
+        let prefix = if self.place.overwrites() { format!("{id}-") } else { String::new() };
+        let (table, file) = (table.to_owned(), format!("{prefix}{:06}.copy{suffix}", begun.len()));
+        let upload = self.place.create(&file)?;
+        begun.push(file.clone());
         let part = Part { table, file, rows: 0, bytes: 0, sha256: String::new() };
         let encoder = part.is_compressed().then(|| Encoder::new(Vec::new(), ZSTD_LEVEL));
         Ok(PartWriter {
-            upload: self.place.create(&part.file)?,
+            upload,
             part,
             rows: Vec::new(),
             encoder: encoder.transpose()?,
@@ -171,17 +207,34 @@ impl Archive {
         })
     }
 
-    /// Removes those of the first `count` parts that have been begun, and are not to be `kept`.
-    pub async fn discard(&self, count: usize, kept: &[Part]) -> Result<()> {
+    /// Removes the parts that have been begun, and are not to be `kept`.
+    pub async fn discard(&self, kept: &[Part]) -> Result<()> {
+        if !self.place.overwrites() {
+            self.ensure_claimed().await?;
+        }
         let kept = BTreeSet::from_iter(kept.iter().map(|part| &part.file));
-        let files = (0..count).map(|it| self.file_of(it)).filter(|it| !kept.contains(it));
-        self.place.remove(files.collect()).await
+        let mut files = self.run.begun.lock().expect("nothing panics with it").clone();
+        files.retain(|it| !kept.contains(it));
+        self.place.remove(files).await
+    }
+
+    /// Fails if the place has been emptied, after which another run may have made files with the names of this one's.
+    async fn ensure_claimed(&self) -> Result<()> {
+        let is_claimed =
+            self.place.read(CLAIM).await?.is_some_and(|it| it == self.run.id.as_bytes());
+        ensure!(is_claimed, "{} was emptied while this backup was being made", self.place);
+        Ok(())
     }
 
     /// Makes it a backup, for good.
     pub async fn seal(&self, backup: Manifest) -> Result<()> {
         let sealed = Sealed { format: backup.format(), sha256: backup.checksum()?, backup };
-        self.place.publish(MANIFEST, serde_json::to_vec_pretty(&sealed)?).await
+        self.ensure_claimed().await?;
+        let is_first = self.place.publish(MANIFEST, serde_json::to_vec_pretty(&sealed)?).await?;
+        ensure!(is_first, "another backup has been made there meanwhile");
+        // The backup is whole with or without that file.
+        let _ = self.place.remove(vec![CLAIM.to_owned()]).await;
+        Ok(())
     }
 
     /// Passes on the rows of `part`. It may pass on all before it fails because they are not what was written.
@@ -220,10 +273,6 @@ impl Archive {
         let is_intact = format!("{:x}", digest.finalize()) == part.sha256;
         ensure!(is_intact && length == part.bytes, damaged());
         Ok(())
-    }
-
-    fn file_of(&self, part: usize) -> String {
-        format!("{}{part:06}.copy{}", self.prefix, self.suffix)
     }
 }
 
