@@ -303,6 +303,7 @@ impl Connection {
     pub(crate) async fn lock_before_reply(&mut self) -> Result<()> {
         let has_news = self.transcript.last_start.is_some_and(|start| start >= self.wire.sent());
         while has_news && self.session.in_batch() {
+            self.note_unseen();
             let lock = self.session.lock_before_reply(&mut self.transcript.locks_until);
             let Err(conflict) = Box::pin(self.wire.meanwhile(lock)).await else { break };
             // Another run could differ in what has been sent, and a batch that only reads must never fail.
@@ -328,6 +329,11 @@ impl Connection {
         }
         self.transcript.clear();
         Ok(())
+    }
+
+    /// Tells the session whether it could have its batch run again without the client knowing.
+    pub(crate) fn note_unseen(&mut self) {
+        self.session.note_unseen(self.transcript.is_unsent(&self.wire) && self.can_repeat(false));
     }
 
     pub(crate) fn can_repeat(&self, has_ended: bool) -> bool {

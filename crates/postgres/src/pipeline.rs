@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, pin::pin, sync::Arc};
 use futures::FutureExt;
 use tokio::time::{Instant, sleep_until};
 use weir_session::{Company, Input, Params, Prepared};
-use weir_types::{Error, Result, SqlState};
+use weir_types::Result;
 
 use crate::connection::Connection;
 use crate::extended::{decode_params, parameter_types};
@@ -29,9 +29,6 @@ impl Connection {
             return Box::pin(self.run_copy(request, None)).await;
         }
         if request.statement.is_query() {
-            if self.session.batch_lags_behind(request.statement) {
-                Box::pin(self.refresh_batch()).await?;
-            }
             if self.session.reads_ahead() > 0 {
                 Box::pin(self.await_read(0)).await?;
             }
@@ -50,17 +47,6 @@ impl Connection {
             Some(result) => result.map(Ran::Done),
             None => self.run(request, company).await,
         }
-    }
-
-    /// Makes a batch that began with reads of views fresh enough for a read of tables, if need be by running it again.
-    /// One whose client has had a reply stays where it is, as any transaction does.
-    async fn refresh_batch(&mut self) -> Result<()> {
-        let is_fresh = self.wire.meanwhile(self.session.refresh_batch()).await?;
-        if is_fresh || !self.transcript.is_unsent(&self.wire) || !self.can_repeat(false) {
-            return Ok(());
-        }
-        let message = "the views that this batch has read have changed";
-        self.start_over(Error::new(SqlState::SERIALIZATION_FAILURE, message), false).await
     }
 
     /// `first` and the writes that directly follow it, each before a Sync of its own.

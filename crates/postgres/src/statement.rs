@@ -108,13 +108,7 @@ impl Connection {
                     && !self.session.in_block());
             if implicit {
                 self.transcript.begin(&mut self.session);
-            }
-            if self.session.must_lock_batch(statement)
-                && let Err(error) =
-                    Box::pin(self.wire.meanwhile(self.session.lock_batch(statement))).await
-            {
-                Box::pin(self.start_over(error, false)).await?;
-                continue;
+                self.note_unseen();
             }
             let interrupt = statement.is_abandonable().then(|| self.session.interrupt().clone());
             let watched = {

@@ -237,7 +237,7 @@ impl Session {
     /// They go on, since each answer is judged by the floor that holds when its turn comes.
     pub fn input_arrived_early(&mut self) {
         self.count_reads();
-        self.horizon = None;
+        self.proofs.end_turn();
     }
 }
 

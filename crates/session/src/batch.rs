@@ -5,7 +5,8 @@
 //! range of positions at which all of its answers are true. If an answer is true only later, the views are
 //! asked whether the earlier ones still hold. If not, that read is computed from the tables, at a
 //! position in the range. Any other kind of statement turns the batch into an ordinary transaction,
-//! with its snapshot at such a position.
+//! with its snapshot at such a position. At `READ COMMITTED` each read has its own floor, and the range starts afresh
+//! whenever it is short of that.
 //!
 //! A transaction has one `now()`. A view that reads the time answers by that of the batch's position, which
 //! becomes the batch's if such a view is read first: the entry's time, or the window time if the view reads a stored
@@ -16,12 +17,15 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use weir_log::Step;
-use weir_plan::Catalog;
+use weir_plan::{Catalog, Relations};
+use weir_sql::Isolation;
 use weir_txn::followed::FollowedTables;
-use weir_txn::statement::{Binding, Prepared};
+use weir_txn::statement::Binding;
 use weir_txn::workspace::{Purpose, Workspace};
-use weir_types::{Position, Result, Value};
+use weir_types::{Position, Value};
 
+use super::floor::Turn;
+use super::lag::Lag;
 use super::view_reads::ViewReads;
 use super::{Company, Session};
 
@@ -36,8 +40,10 @@ pub(super) struct ReadBatch {
     pub upto: Position,
     /// The worker's time at its first read.
     pub began: i64,
-    /// Whether it has been made as fresh as a strict read, as far as that could be done.
-    pub is_latest: bool,
+    /// The turn of its first read.
+    pub turn: Turn,
+    pub is_read_committed: bool,
+    pub lag: Option<Lag>,
     clock: Clock,
     pub view_reads: ViewReads,
     /// The followed tables of those reads, which are readable at `step`. Elsewhere in the range, an answer may be true
@@ -114,28 +120,32 @@ impl Session {
         self.batch.as_ref().map_or(Position(u64::MAX), |batch| batch.upto)
     }
 
-    /// Whether `query` is to be strict, and its batch began with reads that were not.
-    pub fn batch_lags_behind(&self, query: &Prepared) -> bool {
-        self.batch
-            .as_ref()
-            .is_some_and(|batch| !batch.is_latest && self.needs_latest(&query.last_binding()))
+    /// The open batch, if all its reads must share a position.
+    #[inline]
+    pub(super) fn serial_batch(&self) -> Option<&ReadBatch> {
+        self.batch.as_deref().filter(|batch| !batch.is_read_committed)
     }
 
-    /// Moves such a batch to the latest position, and says whether its answers are still true there.
-    pub async fn refresh_batch(&mut self) -> Result<bool> {
-        let guard = self.fresh_guard();
-        let refresh = async {
-            let latest = self.prove_latest().await?;
-            self.worker.reach(latest).await?;
-            if latest > self.ceiling() {
-                self.extend_batch(latest).await;
-            }
-            self.fix_batch_snapshot();
-            let batch = self.batch.as_mut().expect("a batch is open");
-            batch.is_latest = true;
-            Ok(batch.since >= latest)
+    /// The earliest position that the batch, or the transaction that it has become, may have read at.
+    pub(super) fn batch_position(&mut self) -> Position {
+        self.batch.as_ref().map(|batch| batch.since).unwrap_or_else(|| self.snapshot())
+    }
+
+    /// Lets a batch at `READ COMMITTED` go on from the `floor` of its next read. The `step` meets that, and has its catalog.
+    pub(super) fn renew_batch(&mut self, floor: Position, step: &Arc<Step>) {
+        let Some(batch) = self.batch.as_ref().filter(|it| it.is_read_committed && floor > it.since)
+        else {
+            return;
         };
-        guard.run(refresh).await
+        if batch.has_time() {
+            self.fix_batch_snapshot();
+        }
+        let batch = self.batch.as_mut().expect("a batch is open");
+        if batch.has_time() {
+            (batch.began, batch.clock) = (batch.now(), Clock::Worker);
+        }
+        (batch.step, batch.since, batch.upto) = (step.clone(), floor, Position(u64::MAX));
+        (batch.view_reads, batch.followed, batch.workspace) = Default::default();
     }
 
     /// Tries to show that the batch's answers are still true at `position`, which is past its range.
@@ -174,7 +184,7 @@ impl Session {
         };
         let will_do = |step: &Step| (since..=last).contains(&step.position) && is_readable(step);
         if !self.batch.as_ref().is_some_and(|batch| will_do(&batch.step)) {
-            let seen = self.horizon.as_ref().expect("it has accepted the answer").step();
+            let seen = &self.proofs.horizon.as_ref().expect("it has accepted the answer").step;
             let step = match seen.position <= last {
                 true => Some(seen.clone()),
                 false => self.worker.stream().at(last),
@@ -199,13 +209,16 @@ impl Session {
         since: Position,
         now: i64,
     ) -> &mut ReadBatch {
+        let is_read_committed = self.batch.is_none() && self.is_read_committed();
         self.batch.get_or_insert_with(|| {
             Box::new(ReadBatch {
                 step: step.clone(),
                 since,
                 upto: Position(u64::MAX),
                 began: now,
-                is_latest: self.horizon.as_ref().is_some_and(|horizon| horizon.is_latest),
+                turn: self.proofs.turn(),
+                is_read_committed,
+                lag: (!is_read_committed && self.proofs.latest().is_none()).then(Lag::default),
                 clock: Clock::Unread,
                 view_reads: ViewReads::default(),
                 followed: FollowedTables::default(),
@@ -226,6 +239,14 @@ impl Session {
         workspace.transaction.lock_by(locks);
         workspace.transaction.record_queries(records_queries);
         (workspace, now)
+    }
+
+    /// The relations that the open batch has read.
+    pub(super) fn batch_relations(&self) -> Option<Relations> {
+        let ReadBatch { view_reads, workspace, .. } = &**self.batch.as_ref()?;
+        let mut all = view_reads.relations();
+        workspace.iter().for_each(|workspace| all.extend(workspace.relations().iter()));
+        Some(all)
     }
 
     /// The executor's side of the open batch, if that has a snapshot.
@@ -260,7 +281,13 @@ impl Session {
         if let Some(mut batch) = self.batch.take() {
             assert!(self.transaction.is_none(), "a batch of reads is its only transaction");
             let now = batch.now();
-            let ReadBatch { view_reads, workspace, .. } = *batch;
+            let ReadBatch { view_reads, workspace, is_read_committed, lag, .. } = *batch;
+            let open = self.open_implicit();
+            open.lag = lag;
+            open.isolation = match is_read_committed {
+                true => Isolation::ReadCommitted,
+                false => Isolation::Serializable,
+            };
             self.resume(workspace.expect("it has a snapshot"), view_reads, now);
         }
     }
@@ -268,6 +295,5 @@ impl Session {
     /// Ends a batch that has only read, and so has nothing to commit.
     pub(super) fn end_reads(&mut self) {
         self.batch = None;
-        self.barriers.batch_ended();
     }
 }

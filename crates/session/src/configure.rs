@@ -201,7 +201,6 @@ impl Session {
                 self.settings.set(name, value, local, self.worker.session_budget())?;
             }
         }
-        self.horizon = None;
         if local && self.transaction.is_none() {
             self.warn_outside_block("SET LOCAL");
             self.settings.end_transaction();
@@ -255,7 +254,6 @@ impl Session {
         let commit_request = self.command(Command::Set(setting)).await?;
         let stream = self.worker.stream();
         stream.everywhere(stream.submit(commit_request).await?).await?;
-        self.horizon = None;
         Ok(())
     }
 

@@ -39,7 +39,7 @@ impl Session {
             Statement::Subscription(it) => (it.tag(), Box::pin(self.change_subscription(it)).await),
             Statement::Reset(Some(name)) => ("RESET", self.set(name, None, false)),
             Statement::Reset(None) => {
-                self.reset_settings();
+                self.settings.reset_all();
                 ("RESET", Ok(()))
             }
             Statement::Listen(channel) => ("LISTEN", Box::pin(self.listen(channel)).await),
@@ -147,11 +147,6 @@ impl Session {
         Ok(())
     }
 
-    fn reset_settings(&mut self) {
-        self.settings.reset_all();
-        self.horizon = None;
-    }
-
     /// The floor stays: a pooled connection's next user loses nothing by it.
     async fn discard_all(&mut self) -> Result<()> {
         if self.transaction.is_some() {
@@ -164,7 +159,7 @@ impl Session {
         self.last_values.clear();
         self.set(crate::settings::USER, None, false)?;
         self.locks.locker.rewind(&Default::default());
-        self.reset_settings();
+        self.settings.reset_all();
         let discarded = self.discard_temporary().await;
         // Even if they are left to be swept, a pooled connection's next user must not find them.
         self.settings.set_temporary(None);

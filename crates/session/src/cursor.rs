@@ -322,9 +322,6 @@ impl Session {
 
     /// Runs an earlier statement of the batch again. The portals that are open were bound after it.
     pub async fn repeat(&mut self, statement: &Arc<Prepared>, input: &Input) -> Result<Outcome> {
-        if self.must_lock_batch(statement) {
-            Box::pin(self.lock_batch(statement)).await?;
-        }
         let later = (std::mem::take(&mut self.portals), self.first_part.take());
         let result = self.execute(statement, input, Company::Batch).await;
         (self.portals, self.first_part) = later;

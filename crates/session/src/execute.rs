@@ -7,6 +7,7 @@ use weir_expr::Context;
 use weir_sql::{Arguments, Statement};
 use weir_types::{Error, Result, blocking, fuel};
 
+use crate::shortcut::{keeps_proofs, only_reads};
 use crate::{Company, CopyOut, Input, Lease, Outcome, Prepared, Session, pace};
 
 /// About what the simplest statement costs, unless its answer is cached.
@@ -22,6 +23,9 @@ impl Session {
     ) -> Result<Outcome> {
         let began = Instant::now();
         let mut outcome = self.run(statement, input, company).await;
+        if !keeps_proofs(&statement.binding.lock()) {
+            self.proofs.end_turn();
+        }
         self.note_standby();
         self.note_run(statement, began, outcome.as_mut().ok());
         outcome
@@ -34,7 +38,10 @@ impl Session {
         company: Company,
     ) -> Result<Outcome> {
         self.check_not_failed(&statement.source)?;
-        if self.outgrows_batch(statement) {
+        if self.has_shortcuts() {
+            Box::pin(self.leave_shortcuts(statement)).await?;
+        }
+        if self.outgrows_batch(&statement.binding.lock()) {
             self.leave_batch();
         }
         // A script or a pipeline of statements that never wait must not keep the thread either.
@@ -44,13 +51,12 @@ impl Session {
         // The catalog can change what a statement does, but not what kind it is. So this binding tells
         // the kind, and whatever depends on a catalog or a zone must come from the one that runs.
         let binding = statement.last_binding();
+        self.note_draws(binding.effects);
         if binding.whole().is_none_or(|it| it.view_read.is_none()) || self.transaction.is_some() {
             // Any that are left were bound and not run, and must not go on for as long as this does.
             self.ahead.clear();
         }
-        let only_reads = binding.reads_data
-            && matches!(binding.statement, Statement::Query { locking: false, .. });
-        if !only_reads || company == Company::Batch {
+        if !only_reads(&binding) || company == Company::Batch {
             self.promote_batch();
             let has_rows_to_delete = || binding.statement.writes() && self.deletes_rows_at_commit();
             if company != Company::Alone || has_rows_to_delete() {

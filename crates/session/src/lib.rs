@@ -4,7 +4,7 @@
 //! any error. A statement that is [alone](Company::Alone) outside a block is a transaction of its
 //! own, and never fails for a conflict.
 //!
-//! A session chooses each read's floor, in position and in time. `listen` has `LISTEN`, `NOTIFY` and watches:
+//! A session chooses each read's `floor`, in position and in time. `listen` has `LISTEN`, `NOTIFY` and watches:
 //! notifications ride in their commit's entry, and all watchers of one answer share a *topic*.
 
 mod activity;
@@ -18,8 +18,10 @@ mod cursor;
 mod effect;
 mod execute;
 mod explain;
+mod floor;
 mod formats;
 mod identity;
+mod lag;
 mod listen;
 mod literals;
 mod load;
@@ -33,6 +35,7 @@ mod read;
 mod recall;
 mod sending;
 pub mod settings;
+mod shortcut;
 mod slow_log;
 mod standby;
 mod temporary;
@@ -75,7 +78,6 @@ use self::cursor::Portals;
 pub use self::cursor::{Params, Portal};
 pub use self::listen::Delivery;
 pub use self::load::Gathered;
-use self::read::Horizon;
 pub(crate) use self::recall::Recalled;
 pub use self::sending::AnswerRoom;
 use self::transaction::Transaction;
@@ -121,9 +123,9 @@ pub struct Session {
     floor: Position,
     /// Likewise the latest time.
     time_seen: i64,
-    /// How fresh the reads must be that have arrived so far.
-    horizon: Option<Horizon>,
-    barriers: upstream::Barriers,
+    proofs: floor::Proofs,
+    /// Whether a batch has failed because it [lagged](lag) past its first replies.
+    proves_before_replies: bool,
     ahead: ReadsAhead,
     /// Reads that are not yet in the worker's counter, which every thread shares.
     uncounted_reads: u64,
@@ -186,8 +188,8 @@ impl Session {
             batch: None,
             floor: Position::default(),
             time_seen: i64::MIN,
-            horizon: None,
-            barriers: Default::default(),
+            proofs: Default::default(),
+            proves_before_replies: false,
             ahead: ReadsAhead::default(),
             uncounted_reads: 0,
             sampler: Sampler::default(),
@@ -228,8 +230,7 @@ impl Session {
     /// Must be called whenever more arrives from the client, before any of it is run. One proof of
     /// freshness serves every read that had been sent when it was taken, and no other.
     pub fn input_arrived(&mut self) {
-        self.barriers.input_arrived(self.batch.is_some());
-        self.horizon = None;
+        self.proofs.end_turn();
         self.ahead.clear();
     }
 
@@ -237,7 +238,7 @@ impl Session {
     pub fn rest(&mut self) {
         (self.parsing, self.running) = (None, None);
         self.ahead.clear();
-        self.horizon = None;
+        self.proofs.end_turn();
         self.count_unnamed();
         self.count_unnamed_portal();
         // The client may take its time over the rest of a batch.

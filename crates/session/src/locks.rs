@@ -6,13 +6,12 @@
 //! client, it releases the advisory lock, and is not run again.
 
 use weir_expr::Expr;
-use weir_plan::{Plan, is_system_table};
 use weir_sql::Statement;
 use weir_txn::Gateway;
 use weir_txn::contention::Contention;
 use weir_txn::locks::{Locker, SessionLocks, StatementLocks};
 use weir_txn::outcome::Outcome;
-use weir_txn::statement::{Prepared, plan_of};
+use weir_txn::statement::Outline;
 use weir_types::{Position, Result};
 
 use super::Session;
@@ -33,6 +32,12 @@ pub(super) struct Locking {
     pub is_batch_final: bool,
     /// Whether its earlier reads have changed while it waited for a row, which it now has.
     pub has_lost_in_queue: bool,
+    /// Whether they have changed since its snapshot, which lacks what the last holder of one of its locks wrote.
+    pub is_behind_its_locks: bool,
+    /// Whether it has drawn from a sequence while it held a lock that orders the values.
+    pub has_drawn_in_turn: bool,
+    /// See [`Session::note_unseen`].
+    pub is_unseen: bool,
 }
 
 impl Locking {
@@ -49,6 +54,9 @@ impl Locking {
             before_batch,
             is_batch_final: false,
             has_lost_in_queue: false,
+            is_behind_its_locks: false,
+            has_drawn_in_turn: false,
+            is_unseen: false,
         }
     }
 
@@ -61,6 +69,7 @@ impl Locking {
             }
         }
         (self.is_batch_locking, self.is_interactive, self.is_batch_final) = Default::default();
+        (self.is_behind_its_locks, self.has_drawn_in_turn, self.is_unseen) = Default::default();
     }
 }
 
@@ -69,35 +78,28 @@ fn has_unlock(expr: &Expr) -> bool {
     expr.contains(&|it| matches!(it, Expr::Call(function, _) if function.name().starts_with("pg_advisory_unlock")))
 }
 
-/// Whether the rows that `statement` starts from do that.
-fn unlocks(statement: &Statement) -> bool {
-    plan_of(statement).into_iter().flat_map(Plan::operators).flat_map(Plan::exprs).any(has_unlock)
-}
-
-/// Whether an expression of `statement` may draw from a sequence, or take or free an advisory lock.
-pub(super) fn has_effect(statement: &Statement) -> bool {
-    plan_of(statement).is_none_or(|it| it.operators().flat_map(Plan::exprs).any(Expr::has_effect))
-}
-
 /// Whether each unlock of a write could come before it locks any row in PostgreSQL. Any row of an `UPDATE` or a `DELETE`
 /// may be its first. But an unlock in `RETURNING`, or in a later row of an `INSERT`, may be meant to follow a write.
-pub(super) fn unlocks_before_its_rows(statement: &Statement, result: &Result<Outcome>) -> bool {
-    let (returning, may_be_first) = match (statement, result) {
+pub(super) fn unlocks_before_its_rows(binding: &Outline, result: &Result<Outcome>) -> bool {
+    let (returning, may_be_first) = match (&binding.statement, result) {
         (Statement::Update(it), Ok(_)) => (&it.returning, true),
         (Statement::Delete(it), Ok(_)) => (&it.returning, true),
         (Statement::Insert(it), Ok(Outcome::Done(tag))) => (&it.returning, tag.count == Some(1)),
         _ => return false,
     };
-    may_be_first && unlocks(statement) && !returning.iter().flat_map(|it| &it.exprs).any(has_unlock)
+    may_be_first
+        && binding.effects.unlocks
+        && !returning.iter().flat_map(|it| &it.exprs).any(has_unlock)
 }
 
-/// Whether `statement` only reads and writes the rows of tables. It does not sleep, migrate or list locks.
-pub(super) fn waits_only_for_locks(statement: &Statement) -> bool {
-    let is_system = |it: &Plan| matches!(it, Plan::Table { id, .. } if is_system_table(*id));
-    match statement {
-        Statement::Chain { steps, .. } => steps.iter().all(waits_only_for_locks),
-        _ => plan_of(statement).is_some_and(|plan| !plan.operators().any(is_system)),
-    }
+/// Whether `binding` only reads and writes the rows of tables. It does not sleep, migrate or list locks.
+pub(super) fn waits_only_for_locks(binding: &Outline) -> bool {
+    use Statement::{Chain, CopyOut, Delete, Insert, Query, Update};
+    let uses_rows = matches!(
+        binding.statement,
+        Query { .. } | CopyOut { .. } | Insert(_) | Update(_) | Delete(_) | Chain { .. }
+    );
+    uses_rows && !binding.effects.reads_system_table
 }
 
 impl Session {
@@ -118,7 +120,7 @@ impl Session {
     }
 
     /// Whether it is in a batch that has used data.
-    fn has_repeatable_work(&self) -> bool {
+    pub(super) fn has_repeatable_work(&self) -> bool {
         self.in_reads() || self.in_implicit_transaction() && self.executor().is_some()
     }
 
@@ -128,24 +130,22 @@ impl Session {
         self.has_run_in_order() && !is_batch_final && !locker.has_yielded(before_batch)
     }
 
-    /// Whether [`lock_batch`](Self::lock_batch) must come before the `next` statement.
-    pub fn must_lock_batch(&self, next: &Prepared) -> bool {
-        self.has_repeatable_work()
-            && (self.outgrows_batch(next)
-                || match &next.binding.lock().statement {
-                    Statement::Begin(_) | Statement::StartTransaction(_) => true,
-                    Statement::Commit { .. } => false,
-                    next => self.locks.locker.has_unlocked() || unlocks(next),
-                })
+    /// Says whether the client has yet to see any reply of its batch, all of which another run could replace.
+    pub fn note_unseen(&mut self, is_unseen: bool) {
+        self.locks.is_unseen = is_unseen;
+    }
+
+    /// Whether a conflict now would only have the batch run again.
+    pub(super) fn may_start_over(&self) -> bool {
+        self.locks.is_unseen && self.in_batch() && self.can_run_again()
     }
 
     /// Sees that nobody can tell the batch's locks from those that it would have in PostgreSQL by the `next` statement.
-    pub async fn lock_batch(&mut self, next: &Prepared) -> Result<()> {
-        self.start_clock();
+    pub(super) async fn lock_batch(&mut self, next: &Outline) -> Result<()> {
         self.promote_batch();
         self.locks.is_batch_locking = true;
         self.lock_earlier_writes().await?;
-        match waits_only_for_locks(&next.last_binding().statement) {
+        match waits_only_for_locks(next) {
             true => self.locks.locker.offer_unlocked(),
             false => self.release_unlocked().await,
         }

@@ -67,7 +67,6 @@ impl Session {
             self.worker.migrations().run_under(locker, request, self.guard.clone()).await?;
         self.floor = self.floor.max(position);
         self.note_present();
-        self.horizon = None;
         self.notices.extend(notices);
         self.prepare_views(position).await;
         Ok(())
@@ -95,7 +94,7 @@ impl Session {
                 Box::pin(migrations.truncate(tables, &step, locks, &self.guard)).await?
             {
                 self.relation_locks.release();
-                (self.floor, self.horizon) = (self.floor.max(at), None);
+                self.floor = self.floor.max(at);
                 return Ok(Outcome::done(verb));
             }
         }

@@ -285,7 +285,7 @@ impl Session {
             return self.await_news_for_read().await;
         }
         let (guard, worker) = (self.guard.clone(), self.worker.clone());
-        guard.run(async { worker.reach(self.prove_freshness(false).await?).await }).await.map(drop)
+        guard.run(async { worker.reach(self.prove(false).await?.position).await }).await.map(drop)
     }
 
     /// Keeps `statement` under `name`, in place of any other.

@@ -1,10 +1,8 @@
 //! Reads outside a transaction, and the position that each may come from.
 //!
-//! A read's floor is the latest of three positions: the one that proves it fresh, the one from which
-//! its catalog is in force, and (unless `bounded`) the session's own. An answer serves if it is true
-//! at or after the floor. It is taken to be read at the first such position, so that the session's
-//! floor rises no further than it must and the next read seldom has to wait. If the answer depends on the
-//! [time](super::time), that has a floor too.
+//! An answer serves if it is true at or after the read's [floor](super::floor), and its catalog is in force there. It is
+//! taken to be read at the first such position, so that the session's floor rises no further than it must and the next read
+//! seldom has to wait. If the answer depends on the [time](super::time), that has a floor too.
 //!
 //! Under `auto`, a read of a materialized view is fresh within the staleness bound, by a proof that is at hand. Any
 //! other read asks for a new proof, which all that wait at this worker share.
@@ -17,43 +15,22 @@ use std::sync::Arc;
 use futures::FutureExt;
 use parking_lot::MutexGuard;
 use tokio::time::Instant;
-use weir_expr::{Context, Expr};
+use weir_expr::Context;
 use weir_log::Step;
-use weir_plan::{Catalog, Plan};
-use weir_planted::Bug;
 use weir_sql::Statement;
 use weir_txn::memory::Admission;
 use weir_txn::outcome::Rows;
-use weir_txn::statement::{Binding, LastBinding, Outline, Prepared, plan_of};
+use weir_txn::statement::{Binding, LastBinding, Outline, Prepared};
 use weir_txn::workspace::{Purpose, Workspace};
 use weir_types::{Position, Result, Value, blocking};
 use weir_views::{Answer, ReadError, ViewQuery};
 
 use super::{Company, Session};
+use crate::floor::{Horizon, Proof};
 use crate::settings::Consistency;
 
 /// How often a read is planned again because the catalog has changed, before it is computed from a snapshot.
 const MAX_REPLANS: u32 = 8;
-
-/// What is known about the log since the client's input last arrived.
-pub(super) struct Horizon {
-    /// Whatever is true here or later is fresh enough for that input.
-    fresh: Position,
-    /// Whether that was [proved](Session::prove_latest) after the input arrived.
-    pub(super) is_latest: bool,
-    /// The latest step seen, which tells the catalog in force up to there.
-    step: Arc<Step>,
-}
-
-impl Horizon {
-    pub(super) fn step(&self) -> &Arc<Step> {
-        &self.step
-    }
-
-    pub(super) fn catalog(&self) -> &Arc<Catalog> {
-        &self.step.state.catalog
-    }
-}
 
 impl Session {
     /// Runs a read of a view whose answer is in this worker's memory, or can be computed from what is. This is the
@@ -71,8 +48,10 @@ impl Session {
             return None;
         }
         if binding.constant.is_some() {
-            (self.is_alone(company) && self.ahead.is_empty()).then(|| self.find_horizon())??;
-            let admitted = self.admit_at_hand(&**binding, self.horizon.as_ref()?.catalog())?;
+            (self.is_alone(company) && self.ahead.is_empty()).then_some(())?;
+            self.find_horizon()?;
+            let admitted =
+                self.admit_at_hand(&**binding, self.proofs.horizon.as_ref()?.catalog())?;
             return Some(Rows::cached(admitted.binding().constant.clone()?, None));
         }
         let ((read, floor), ceiling) = (self.wanted(binding)?, self.ceiling());
@@ -102,7 +81,7 @@ impl Session {
         if !bound.reads_data || self.find_horizon().is_none() {
             return bound;
         }
-        let catalog = self.horizon.as_ref().expect("it was found").catalog();
+        let catalog = self.proofs.horizon.as_ref().expect("it was found").catalog();
         // Nothing yields on this path, and a pipeline may have hundreds of different statements.
         if bound.whole().is_some_and(|it| Arc::ptr_eq(&it.catalog, catalog))
             || blocking::is_slice_spent()
@@ -119,8 +98,8 @@ impl Session {
     /// Whether all that keeps [`try_execute`](Self::try_execute) from running `statement` may be that it is strict.
     pub fn lacks_proof(&self, statement: &Prepared) -> bool {
         let binding = statement.binding.lock();
-        let is_strict = match &self.horizon {
-            Some(horizon) => !horizon.is_latest && self.needs_latest(&binding),
+        let is_strict = match &self.proofs.horizon {
+            Some(horizon) => !horizon.proof.is_latest && self.is_strict(&binding),
             None => self.settings.current.consistency == Consistency::Strict,
         };
         is_strict
@@ -137,11 +116,11 @@ impl Session {
         self.start_clock();
         let (guard, began) = (self.guard.clone(), Instant::now());
         let prove = async {
-            let fresh = self.prove_latest().await?;
-            Ok((fresh, self.worker.reach(self.floor_for(fresh)).await?))
+            let proof = self.prove(true).await?;
+            let step = self.worker.reach(self.floor_for(proof.position)).await?.outline();
+            Ok(Horizon { proof, step })
         };
-        let (fresh, step) = guard.run(prove).await?;
-        self.horizon = Some(Horizon { fresh, is_latest: true, step: step.outline() });
+        self.proofs.horizon = Some(guard.run(prove).await?);
         self.waited = began.elapsed();
         Ok(())
     }
@@ -162,48 +141,18 @@ impl Session {
             return None;
         }
         self.find_horizon()?;
-        let horizon = self.horizon.as_ref()?;
+        let horizon = self.proofs.horizon.as_ref()?;
         let read = self.admit_at_hand(binding, horizon.catalog())?.binding().view_read.as_ref()?;
-        let is_latest = self.batch.as_ref().map_or(horizon.is_latest, |batch| batch.is_latest);
-        (is_latest || !self.needs_latest(binding)).then_some(())?;
-        let mut floor = self.floor_for(horizon.fresh).max(binding.since);
+        let mut floor = self.floor_at_hand(binding)?.max(binding.since);
         if let Some(tables) = &binding.followed {
             floor = self.raise_for_upstream((binding, tables), floor, self.worker.now())?;
         }
         Some((read, self.raise_for_time(read, floor)?))
     }
 
-    /// Finds the horizon, if a read could be served now, and outside a transaction.
-    pub(super) fn find_horizon(&mut self) -> Option<()> {
-        if self.transaction.is_none() && self.horizon.is_none() {
-            self.horizon = self.horizon_at_hand();
-        }
-        (self.transaction.is_none() && self.horizon.is_some()).then_some(())
-    }
-
-    fn horizon_at_hand(&self) -> Option<Horizon> {
-        if self.settings.current.consistency == Consistency::Strict || self.past().is_some() {
-            return None;
-        }
-        let stream = self.worker.stream();
-        let fresh = stream.required(self.max_staleness(&stream.head()))?;
-        // An earlier head may be from while this worker was marked down.
-        Some(Horizon { fresh, is_latest: false, step: stream.head().outline() })
-    }
-
-    pub(super) fn floor_for(&self, fresh: Position) -> Position {
-        match self.settings.current.consistency {
-            // As in any transaction, it is the first read that is fresh.
-            _ if let Some(batch) = &self.batch => batch.since,
-            _ if Bug::IgnoreSessionFloor.is_planted() => fresh,
-            Consistency::Auto | Consistency::Session | Consistency::Strict => fresh.max(self.floor),
-            Consistency::Bounded => fresh,
-        }
-    }
-
     /// Takes a read to have happened at `position`, if its catalog is known to be in force there, and its tables to be readable.
     fn accept(&mut self, binding: &Binding, position: Position) -> bool {
-        let Some(horizon) = &mut self.horizon else { return false };
+        let Some(horizon) = &mut self.proofs.horizon else { return false };
         if position > horizon.step.position {
             let stream = self.worker.stream();
             let head = stream.head();
@@ -289,18 +238,16 @@ impl Session {
         locking: bool,
         company: Company,
     ) -> Result<Rows> {
-        // A batch has its position already.
-        let may_choose = !locking && self.batch.is_none();
-        let mut is_latest = self.horizon.as_ref().is_some_and(|horizon| horizon.is_latest)
-            || may_choose && self.needs_latest(&statement.last_binding());
-        let mut fresh = match is_latest && !locking {
-            true => self.prove_latest().await?,
-            false => self.prove_freshness(locking).await?,
+        // A serializable batch has its position already.
+        let may_choose = !locking && self.serial_batch().is_none();
+        let mut proof = match locking {
+            true => Proof { position: self.worker.stream().latest().await?, is_latest: true },
+            false => self.prove(may_choose && self.is_strict(&statement.last_binding())).await?,
         };
         let (mut replans, mut upstream) = (0, None);
         // Each turn but the last follows a change of the catalog, or a wait for an upstream.
         loop {
-            let floor = self.floor_for(fresh).max(upstream.unwrap_or_default());
+            let floor = self.floor_for(proof.position).max(upstream.unwrap_or_default());
             let step = self.worker.reach(floor).await?;
             let catalog = &step.state.catalog;
             // Only an ordinary transaction can go on in a catalog that is no longer the latest.
@@ -308,12 +255,13 @@ impl Session {
                 self.promote_batch();
                 return Box::pin(self.query_in_transaction(statement, params)).await;
             }
+            self.renew_batch(floor, &step);
             let is_alone = self.is_alone(company);
             let binding = self.rebind(statement, catalog).await?.form(is_alone).clone();
             self.check_only_reads(&binding)?;
             // Its names may have come to mean other relations.
-            if may_choose && !is_latest && self.needs_latest(&binding) {
-                (fresh, is_latest) = (self.prove_latest().await?, true);
+            if may_choose && !proof.is_latest && self.is_strict(&binding) {
+                proof = self.prove(true).await?;
                 continue;
             }
             if let Some(tables) = &binding.followed
@@ -325,7 +273,7 @@ impl Session {
             }
             // It is read after the step, so it is no earlier than that of any write there.
             let now = self.worker.now();
-            self.horizon = Some(Horizon { fresh, is_latest, step: step.outline() });
+            self.proofs.horizon = Some(Horizon { proof, step: step.outline() });
             let floor = floor.max(binding.since);
             let asked = match (&binding.view_read, &binding.timed_read) {
                 (Some(read), _) if self.batch_admits(&binding, company) => {
@@ -399,60 +347,12 @@ impl Session {
     pub(super) fn check_only_reads(&self, binding: &Binding) -> Result<()> {
         if !self.is_read_only() {
             Ok(())
-        } else if draws_from_a_sequence(binding) {
+        } else if binding.effects.draws {
             self.check_writable("nextval()")
         } else if binding.reads_data && binding.is_locking() {
             self.check_writable("SELECT FOR UPDATE")
         } else {
             Ok(())
-        }
-    }
-
-    pub(super) async fn prove_freshness(&mut self, locking: bool) -> Result<Position> {
-        if !locking && let Some(horizon) = self.horizon.take().or_else(|| self.horizon_at_hand()) {
-            return Ok(horizon.fresh);
-        }
-        if locking || self.settings.current.consistency == Consistency::Strict {
-            return self.worker.stream().latest().await;
-        }
-        let max_staleness = self.max_staleness(&self.worker.stream().head());
-        self.worker.await_proof(max_staleness).await
-    }
-
-    /// Whether `auto` makes a read of `binding` strict.
-    pub(super) fn needs_latest(&self, binding: &Outline) -> bool {
-        let (settings, usual) = (&self.settings.current, weir_cluster::Settings::default());
-        settings.consistency == Consistency::Auto
-            && settings.max_staleness <= Some(usual.max_staleness)
-            && binding.reads_data
-            && !binding.reads_materialized_view
-    }
-
-    /// A position that covers all that was acknowledged before the input arrived. If the log is lost, and the
-    /// cluster's bound has been raised for that, one that meets the bound.
-    pub(super) async fn prove_latest(&mut self) -> Result<Position> {
-        if let Some(horizon) = self.horizon.as_ref().filter(|horizon| horizon.is_latest) {
-            return Ok(horizon.fresh);
-        }
-        let without_log = self.fresh_without_log();
-        tokio::select! {
-            biased;
-            latest = self.worker.stream().latest() => latest,
-            fresh = without_log => Ok(fresh),
-        }
-    }
-
-    /// Waits, without limit, until the log is lost and the session's bound is met all the same. Gives a position
-    /// that is fresh enough for it. The head then has every change of the schema that has completed.
-    pub(super) fn fresh_without_log(&self) -> impl Future<Output = Position> + use<> {
-        let stream = self.worker.stream().clone();
-        let is_strict = self.settings.current.consistency == Consistency::Strict;
-        let max_staleness = self.max_staleness(&stream.head());
-        async move {
-            if is_strict {
-                return std::future::pending().await;
-            }
-            Box::pin(stream.required_without_log(max_staleness)).await
         }
     }
 
@@ -530,10 +430,4 @@ fn answer_of(outcome: Result<Answer, ReadError>) -> Result<Option<Answer>> {
 /// Whether it names a sequence, if only through a view.
 fn may_draw(binding: &Outline) -> bool {
     binding.relations.ids().any(|id| matches!(id, weir_plan::ObjectId::Sequence(_)))
-}
-
-fn draws_from_a_sequence(binding: &Binding) -> bool {
-    let shared = binding.statement.shared().iter().map(|query| &query.plan);
-    let operators = shared.chain(plan_of(&binding.statement)).flat_map(Plan::operators);
-    operators.flat_map(Plan::exprs).any(Expr::draws)
 }

@@ -38,7 +38,7 @@ impl Session {
     /// The statement for `text`, if that is a read of a view or a constant, and takes no work to prepare.
     pub fn recall(&mut self, text: &str, declared: &[Type]) -> Option<Arc<Prepared>> {
         self.find_horizon()?;
-        let catalog = self.horizon.as_ref()?.catalog();
+        let catalog = self.proofs.horizon.as_ref()?.catalog();
         let mut texts = self.worker.recalled().0.get_or_default().0.borrow_mut();
         if texts.version != catalog.version() {
             (texts.version < catalog.version()).then_some(())?;

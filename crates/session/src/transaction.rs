@@ -61,6 +61,8 @@ pub(super) struct Transaction {
     /// The subscriptions for which its snapshot has been made fresh.
     fresh_for: Vec<weir_plan::SubscriptionId>,
     data: Option<Data>,
+    /// Present while it is a batch that [lags](crate::lag).
+    pub lag: Option<crate::lag::Lag>,
     pub actions: crate::listen::Actions,
 }
 
@@ -109,13 +111,20 @@ impl Session {
         data.is_some_and(|data| data.has_written())
     }
 
+    /// Whether it is a batch that has written rows without locking them.
+    pub(crate) fn has_unlocked_writes(&self) -> bool {
+        let data = self.transaction.as_ref().and_then(|open| open.data.as_ref());
+        data.is_some_and(|data| data.has_unlocked_writes)
+    }
+
     /// Whether a batch is open, of either kind.
     pub fn in_batch(&self) -> bool {
         self.in_reads() || self.in_implicit_transaction()
     }
 
     /// Starts a batch afresh after its `conflicts`-th conflict, once its rivals have had a turn.
-    /// If its client `has_seen` any of its replies, it has the same time, draws and random numbers as before.
+    /// If its client `has_seen` any of its replies, it has the same time, draws and random numbers as before. But a value
+    /// that it drew under a lock would no longer be in order with those of the lock's later holders.
     pub async fn give_way(
         &mut self,
         conflicts: u32,
@@ -124,17 +133,25 @@ impl Session {
     ) -> Result<()> {
         // From the back of the row's queue it would lose in the same way each time. But it must not keep a row while it
         // waits again for an advisory lock that it took before that.
+        let has_missed_floor = std::mem::take(&mut self.locks.is_behind_its_locks);
         let (locks, has_ddl) = (&self.locks, self.has_changed_catalog());
-        match locks.has_lost_in_queue
+        let has_waited =
+            locks.has_lost_in_queue && !locks.locker.has_more_than(&locks.before_batch);
+        match (has_waited || has_missed_floor)
             && !has_ddl
             && self.relation_locks.strong().is_empty()
-            && !locks.locker.has_more_than(&locks.before_batch)
         {
             true => self.undo(),
             false => self.roll_back(),
         }
-        self.last_values.rewind(recording, has_seen);
-        self.locks.locker.rewind(&self.locks.before_batch);
+        let replays = has_seen && !std::mem::take(&mut self.locks.has_drawn_in_turn);
+        self.last_values.rewind(recording, replays);
+        match has_missed_floor {
+            true => self.locks.locker.rewind_holding(&self.locks.before_batch),
+            false => self.locks.locker.rewind(&self.locks.before_batch),
+        }
+        self.locks.is_batch_locking |= has_missed_floor;
+        self.locks.is_unseen = !has_seen;
         self.locks.locker.check_held().and(self.locks.contention.check_hope())?;
         // Read locks are enough for one that reads much.
         let keeps_losing = self.locks.contention.count() >= LOSSES_BEFORE_LOCKS
@@ -174,6 +191,7 @@ impl Session {
                 savepoints: Vec::new(),
                 fresh_for: Vec::new(),
                 data: None,
+                lag: None,
                 actions: Default::default(),
             })
         })

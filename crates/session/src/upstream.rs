@@ -16,29 +16,6 @@ use weir_upstream::{CUTOVER_WITHOUT, Freshness, Waivers};
 use crate::Session;
 use crate::settings::Consistency;
 
-/// Positions that have all which some upstreams had committed when the client's input arrived.
-#[derive(Default)]
-pub(crate) struct Barriers {
-    known: Vec<(SubscriptionId, Position)>,
-    /// Whether more has arrived since. They then hold only for the batch that was open.
-    are_old: bool,
-}
-
-impl Barriers {
-    pub fn input_arrived(&mut self, is_in_batch: bool) {
-        self.are_old = true;
-        if !is_in_batch {
-            self.batch_ended();
-        }
-    }
-
-    pub fn batch_ended(&mut self) {
-        if std::mem::take(&mut self.are_old) {
-            self.known.clear();
-        }
-    }
-}
-
 impl Session {
     /// Runs `CREATE`, `ALTER` or `DROP SUBSCRIPTION`.
     pub(crate) async fn change_subscription(
@@ -96,7 +73,7 @@ impl Session {
                 }
             }
         };
-        (self.floor, self.horizon) = (self.floor.max(position), None);
+        self.floor = self.floor.max(position);
         self.notices.extend(notices);
         Ok(())
     }
@@ -113,18 +90,18 @@ impl Session {
             Ok(floor) => floor,
             Err(lsn) => return (Freshness::After(lsn), floor),
         };
-        if let Some(&(_, barrier)) = self.barriers.known.iter().find(|(known, _)| *known == id) {
+        if let Some(barrier) = self.barrier(id) {
             return (Freshness::Proved, floor.max(barrier));
         }
         let (settings, usual) = (&self.settings.current, Settings::default().max_staleness);
         let bound = self.max_staleness(&self.worker.stream().head());
         // As in any transaction, it is the first read that is fresh.
-        let sent = self.batch.as_ref().map_or(now, |batch| batch.began);
+        let sent = self.serial_batch().map_or(now, |batch| batch.began);
         let earliest = sent.saturating_sub(bound.as_micros().try_into().unwrap_or(i64::MAX));
         let is_strict_by_default = || {
             settings.max_staleness <= Some(usual)
                 && settings.after_lsn.is_none()
-                && (self.transaction.is_some() || self.needs_latest(binding))
+                && (self.transaction.is_some() || self.is_strict(binding))
         };
         let freshness = match settings.consistency {
             Consistency::Strict => Freshness::Latest,
@@ -183,7 +160,7 @@ impl Session {
             };
             floor = self.worker.upstreams().await_readable((tables, id), least, freshness).await?;
             if let Freshness::Latest | Freshness::LatestOrAsOf(_) = freshness {
-                self.barriers.known.push((id, floor));
+                self.proofs.add_barrier(id, floor);
             }
         }
         Ok(floor)

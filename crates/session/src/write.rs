@@ -50,9 +50,10 @@ impl Batching {
     }
 }
 
-/// Whether an autocommit write must be run as a transaction is: it locks rows, or must wait for an upstream.
+/// Whether an autocommit write must be run as a transaction is: it locks rows, takes a value in the order of a
+/// row's lock, or must wait for an upstream.
 fn needs_transaction(binding: &Outline) -> bool {
-    binding.followed.is_some() || binding.statement.locking_queries().next().is_some()
+    binding.followed.is_some() || binding.effects.locks_rows || binding.effects.stamps_under_lock
 }
 
 impl Session {
@@ -139,6 +140,10 @@ impl Session {
             };
             let bound = (!std::mem::take(&mut is_first)).then(|| pin(self.worker.stream().head()));
             let binding = self.binding_of_write(statement, input).await?;
+            // A migration may have given it other effects.
+            if binding.effects.stamps_under_lock {
+                return Err(weir_exec::needs_locks());
+            }
             if !self.relation_locks.try_share(&binding.relations) {
                 contention.release();
                 Box::pin(self.wait_to_share(&binding.relations)).await?;

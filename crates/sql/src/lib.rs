@@ -19,6 +19,7 @@ mod bulk;
 pub mod ddl;
 mod decorrelate;
 mod depth;
+mod effects;
 mod extension;
 mod footprint;
 mod limits;
@@ -38,6 +39,7 @@ mod viewpoint;
 
 pub use bind::{Arguments, Environment, Recovery, bind, unknown_setting};
 pub use depth::STACK_BYTES;
+pub use effects::Effects;
 pub use footprint::footprint;
 pub use needs::{Needs, usable_schemas};
 pub use optimize::inline_views;

@@ -32,6 +32,8 @@ pub struct Bound {
     pub needs: Needs,
     /// The relations that it uses, each in the mode in which it is to be locked.
     pub relations: Relations,
+    /// What it does besides giving rows and changing them.
+    pub effects: crate::Effects,
 }
 
 /// What a statement asks for.

@@ -91,7 +91,6 @@ impl Session {
         self.lost_locks = Default::default();
         self.note_present();
         self.settings.end_transaction();
-        self.horizon = None;
         if let Some(actions) = actions.filter(|actions| !actions.is_empty()) {
             Box::pin(self.carry_out(actions, position)).await;
         }
@@ -176,7 +175,6 @@ impl Session {
             self.note_present();
             self.lost_time = Some(open.began);
             self.settings = open.settings;
-            self.horizon = None;
         }
     }
 }

@@ -102,7 +102,7 @@ impl Session {
     }
 
     /// Moves the snapshot on for the next statement, as far as its level asks and its reads allow.
-    pub(super) async fn renew_snapshot(&mut self) -> Result<()> {
+    pub(crate) async fn renew_snapshot(&mut self) -> Result<()> {
         let (floor, guard) = (self.floor_of_locks(), self.guard.clone());
         if self.is_read_committed() {
             let latest = guard.run(self.worker.stream().latest()).await?;
@@ -111,7 +111,12 @@ impl Session {
             self.data().may_be_stale = false;
         } else if floor > self.data().workspace.step().position.max(self.data().floor_tried) {
             self.data().floor_tried = floor;
-            self.try_refresh(guard.run(self.worker.reach(floor)).await?).await?;
+            let has_moved = self.try_refresh(guard.run(self.worker.reach(floor)).await?).await?;
+            // Any other transaction stays at its snapshot, as in PostgreSQL, and cannot commit a write.
+            if !has_moved && self.may_start_over() {
+                self.locks.is_behind_its_locks = true;
+                return Err(crate::lag::outdated_reads());
+            }
         }
         Ok(())
     }

@@ -4,8 +4,8 @@
 //! [refreshed](super::refresh) first. Should that fail, one that has only read stays at its snapshot and goes on reading
 //! there, and one that writes gets `40001`.
 //!
-//! A transaction that cannot write takes no lock and never waits. Nor does a batch until its first write: it can be run
-//! again if a relation changes under it.
+//! A transaction that cannot write takes no lock and never waits. Nor does a batch until its first write or its first
+//! replies: it can be run again if a relation changes under it.
 
 use std::sync::Arc;
 
@@ -13,12 +13,14 @@ use tokio::time::Instant;
 use weir_plan::{ObjectId, Relations};
 use weir_sql::Statement;
 use weir_txn::activity::LockWait;
+use weir_txn::follow::concurrent_change;
 use weir_txn::outcome::Outcome;
 use weir_txn::relation_locks::Patience;
 use weir_txn::schema::phases::difference;
 use weir_txn::statement::{Binding, Prepared};
 use weir_types::{Error, Result};
 
+use super::snapshot::Data;
 use crate::control::outside_block;
 use crate::settings::RESTORE_RUN;
 use crate::{Input, Session};
@@ -99,6 +101,31 @@ impl Session {
             || (open.explicit || open.is_rerun || self.whole_block.is_some()) && may_write()
     }
 
+    /// Locks the relations that a batch has read, whose client is about to see the rows. Fails with `40001` if a
+    /// migration has changed one meanwhile.
+    pub(super) async fn lock_relations_read(&mut self) -> Result<()> {
+        if self.is_read_only() || self.is_restoring() || !self.catalog().may_write(self.role()) {
+            return Ok(());
+        }
+        let data = self.transaction.as_ref().and_then(|open| open.data.as_ref());
+        let of_data = data.filter(|data| !data.has_written()).map(Data::relations_read);
+        let Some(read) = of_data.or_else(|| self.batch_relations()) else { return Ok(()) };
+        if !self.relation_locks.try_share(&read) {
+            // Views serve throughout a migration.
+            if self.view_reads().is_some_and(|it| !it.any_is_of_tables() && it.relations() == read)
+            {
+                return Ok(());
+            }
+            Box::pin(self.wait_to_share(&read)).await?;
+        }
+        let known = self.batch.as_ref().map(|batch| batch.catalog()).or(self.snapshot_catalog());
+        let (known, head) = (known.expect("it has read"), self.worker.stream().head());
+        let latest = &head.state.catalog;
+        let has_changed = known.version() != latest.version()
+            && Relations::changed(known, latest).conflicts_with(&read);
+        if has_changed && self.may_start_over() { Err(concurrent_change()) } else { Ok(()) }
+    }
+
     /// Says whether others may have changed the relations' rows while it took the locks.
     async fn lock_relations(&mut self, binding: &Binding) -> Result<bool> {
         self.relation_locks.check_held()?;
@@ -106,9 +133,7 @@ impl Session {
         let data = self.transaction.as_ref().and_then(|open| open.data.as_ref());
         // What it has read as a batch is not locked yet.
         if let Some(data) = data.filter(|data| !data.has_written()) {
-            weak.extend(
-                data.workspace.relations().iter().chain(data.view_reads.relations().iter()),
-            );
+            weak.extend(data.relations_read().iter());
         }
         let nowait = matches!(binding.statement, Statement::Lock { nowait: true, .. });
         // A `COPY` by itself is no migration, and could not be run again after a deadlock.

@@ -17,7 +17,6 @@ use weir_txn::outcome::{Outcome, Tag};
 use weir_txn::statement::{Binding, Prepared, Source};
 use weir_types::{Lease, Result, SqlState, Type, Value};
 
-use crate::locks::has_effect;
 use crate::settings::Values;
 use crate::{Input, Session};
 
@@ -93,7 +92,7 @@ impl Session {
                 && bytes <= MAX_BYTES
                 && statement.zone().is_none()
                 && self.is_plain_block()
-                && !has_effect(&binding.statement)
+                && !binding.effects.is_lasting()
                 && self.last_values.save() == surroundings.draws;
         let source = &statement.source;
         let (kept, bytes) = match source.parsed.own_text() {
@@ -171,7 +170,7 @@ impl Session {
             return Ok(false);
         }
         let binding = self.admit(&statement, Some(&write.input)).await?;
-        if binding.relations != write.relations || has_effect(&binding.statement) {
+        if binding.relations != write.relations || binding.effects.is_lasting() {
             return Ok(false);
         }
         match Box::pin(self.run_bound_write((&statement, binding), &write.input, true)).await {

@@ -5,7 +5,7 @@
 //! statements can fail it.
 //!
 //! A batch whose client has seen nothing can be run again as a whole. So it takes no lock for its writes, until its
-//! client asks for their replies or it has lost.
+//! client asks for their replies, it has lost, or a statement [could tell](crate::shortcut).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,14 +14,14 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout};
 use weir_exec::{SavedValues, Savepoint, WantedLocks};
 use weir_log::Step;
-use weir_log::locks::{Lock, Resource};
+use weir_log::locks::{Lock, Purpose, Resource};
 use weir_plan::{KeyLock, KeyLockKind, Read, WaitPolicy};
 use weir_sql::Statement;
 use weir_txn::contention::{MAX_IDLE, are_wide};
 use weir_txn::locks::{LockMark, RowRequest, RowsLocked, SessionLocks};
 use weir_txn::outcome::{Outcome, Secured};
 use weir_txn::refresh::MAX_LOST_SNAPSHOTS;
-use weir_txn::statement::{Binding, Prepared};
+use weir_txn::statement::{Binding, Outline, Prepared};
 use weir_types::{HashSet, Position, Result, SqlState};
 
 use super::isolation::is_by_key;
@@ -72,7 +72,7 @@ impl Session {
             guard.run(self.data().account_for_view_reads(now)).await.map_err(expired)?;
             self.data().writes += 1;
         }
-        if !self.locks_its_writes() && binding.statement.locking_queries().next().is_none() {
+        if self.may_defer_locks(&binding) {
             self.data().has_unlocked_writes = true;
             let result = self.run_once(&binding, input).await;
             return self.confirm(result).await;
@@ -100,7 +100,7 @@ impl Session {
         if skips_locked(binding) { self.data().skips_from } else { Position::default() }
     }
 
-    pub(super) fn locks_its_writes(&self) -> bool {
+    pub(crate) fn locks_its_writes(&self) -> bool {
         self.in_block() || self.is_read_committed() || self.locks.is_batch_locking
     }
 
@@ -186,13 +186,11 @@ impl Session {
                 1 => !is_fresh && wanted.waiting.is_empty() || !of_run.is_empty(),
                 _ => are_wide(&reads) || !of_run.is_empty(),
             };
-            if self.locks.locker.has_unlocked()
-                && unlocks_before_its_rows(&binding.statement, &result)
-            {
+            if self.locks.locker.has_unlocked() && unlocks_before_its_rows(&binding, &result) {
                 self.locks.locker.offer_unlocked();
             }
             let checked = if is_checked { &reads[..] } else { &[] };
-            let changed = match self.lock_wanted(&wanted, checked, insists).await {
+            let changed = match self.lock_in_order(&binding, (&wanted, checked), insists).await {
                 Ok(RowsLocked { changed: None, reads: of_locks }) => {
                     self.give_back(&of_all_runs - &of_run, &wanted, mark).await;
                     let workspace = &mut self.data().workspace;
@@ -225,6 +223,25 @@ impl Session {
         unreachable!("the runs have no end")
     }
 
+    /// Like [`lock_wanted`](Self::lock_wanted), for a run of `binding`. If that has taken values which its rows' locks must
+    /// order, a holder's commit counts as a change even if it has left the row alone, since it may have taken later ones.
+    async fn lock_in_order(
+        &mut self,
+        binding: &Outline,
+        (wanted, reads): (&WantedLocks, &[Read]),
+        insists: bool,
+    ) -> Result<RowsLocked> {
+        let is_new = |row| !self.locks.locker.keeps(&Lock::of_key(row, Purpose::Transaction));
+        let all = wanted.waiting.iter().chain(&wanted.nowait);
+        let mut rows = all.filter(|lock| lock.kind == KeyLockKind::Row);
+        let may_be_early = binding.effects.stamps_under_lock && rows.any(is_new);
+        let mut locked = self.lock_wanted(wanted, reads, insists).await?;
+        let floor = self.locks.locker.floor();
+        locked.changed =
+            locked.changed.or((may_be_early && floor > self.snapshot()).then_some(floor));
+        Ok(locked)
+    }
+
     /// Replicas that have restarted no longer have its snapshot, but the log can move it to a newer one. Says whether
     /// it has, for a statement that has failed with `code` after so many `runs`.
     async fn replace_lost_snapshot(&mut self, code: SqlState, runs: u32) -> Result<bool> {
@@ -233,7 +250,7 @@ impl Session {
             && self.try_refresh(self.guard.run(self.worker.latest()).await?).await?)
     }
 
-    fn snapshot(&mut self) -> Position {
+    pub(crate) fn snapshot(&mut self) -> Position {
         self.data().workspace.step().position
     }
 
@@ -329,6 +346,9 @@ impl Session {
     /// batch locks what it has written, and for a moment the rows that it has looked up and may yet write. That
     /// moment lasts `until` a time that the first call sets. Fails, and stays open, if they have changed already.
     pub async fn lock_before_reply(&mut self, until: &mut Option<Instant>) -> Result<()> {
+        self.start_clock();
+        self.note_early_reply().await?;
+        self.lock_relations_read().await?;
         self.lock_for_moment(until).await?;
         self.release_unlocked().await;
         // Another run would let go of that, though its client has been told that it has it.

@@ -101,6 +101,11 @@ impl Data {
         &self.changed.1
     }
 
+    /// The relations that it has used, by itself or through cached answers.
+    pub fn relations_read(&self) -> Relations {
+        self.workspace.relations().iter().chain(self.view_reads.relations().iter()).collect()
+    }
+
     pub fn catalog(&self) -> &Arc<Catalog> {
         self.draft.as_ref().map_or(&self.workspace.step().state.catalog, Draft::catalog)
     }

@@ -4,10 +4,8 @@
 //! all of it is run again. It becomes a real block if a statement fails, since the client will then find it open, and before
 //! any statement by which others could tell that it has no locks.
 
-use weir_expr::Expr;
-use weir_plan::Plan;
 use weir_sql::Statement;
-use weir_txn::statement::{Prepared, plan_of};
+use weir_txn::statement::Outline;
 
 use crate::Session;
 use crate::locks::waits_only_for_locks;
@@ -21,25 +19,15 @@ pub(crate) enum WholeBlock {
     Committing,
 }
 
-/// Whether `statement` does no more in a batch than in a block.
-fn suits_batch(statement: &Statement) -> bool {
-    let is_of_locks =
-        |it: &Expr| matches!(it, Expr::Call(function, _) if function.name().contains("advisory"));
-    match statement {
+/// Whether `binding` does no more in a batch than in a block, once the batch has left its [shortcuts](crate::shortcut).
+fn suits_batch(binding: &Outline) -> bool {
+    match binding.statement {
         Statement::Begin(_)
         | Statement::StartTransaction(_)
         | Statement::Set { .. }
         | Statement::Commit { chain: false } => true,
-        Statement::Chain { steps, .. } => steps.iter().all(suits_batch),
-        Statement::Query { .. }
-        | Statement::Insert(_)
-        | Statement::Update(_)
-        | Statement::Delete(_) => {
-            let operators = plan_of(statement).into_iter().flat_map(Plan::operators);
-            waits_only_for_locks(statement)
-                && !operators.flat_map(Plan::exprs).any(|it| it.contains(&is_of_locks))
-        }
-        _ => false,
+        Statement::CopyOut { .. } => false,
+        _ => waits_only_for_locks(binding) && !binding.effects.calls_locks,
     }
 }
 
@@ -59,8 +47,8 @@ impl Session {
     }
 
     /// Whether a whole block must become a real one before the `next` statement.
-    pub(crate) fn outgrows_batch(&self, next: &Prepared) -> bool {
-        self.whole_block.is_some() && !suits_batch(&next.binding.lock().statement)
+    pub(crate) fn outgrows_batch(&self, next: &Outline) -> bool {
+        self.whole_block.is_some() && !suits_batch(next)
     }
 
     /// Makes a real block of a whole one, unless that has yet to begin or has come to its end.

@@ -266,14 +266,14 @@ pub fn bind(
     let relations = statement.relations(&uses, catalog);
     crate::subscription::check_use(&relations, catalog)?;
     let reads_settings = binder.reads_settings || binder.resolver.used_interval_style;
-    let reads_catalog = binder.reads_catalog.get();
     Ok(Bound {
+        effects: crate::Effects::of(&statement, &relations, catalog),
         statement,
         without_ties,
         params,
         zone,
         reads_settings,
-        reads_catalog,
+        reads_catalog: binder.reads_catalog.get(),
         needs,
         relations,
     })

@@ -235,15 +235,24 @@ impl Locker {
 
     /// Undoes the calls that were made since `saved`. A lock that has been released is not taken back, but the same
     /// calls will again say that the session had it.
-    pub fn rewind(&self, SessionLocks(saved): &SessionLocks) {
+    pub fn rewind(&self, saved: &SessionLocks) {
+        self.rewind_holding(saved);
+        let state = &mut *self.0.state.lock();
+        for lock in Vec::from_iter(state.yieldable.extract_if(.., |lock| !saved.has(lock))) {
+            self.set_count(state, lock, 0);
+        }
+    }
+
+    /// Likewise, but goes on holding the locks that those calls took, for another run to take again. They are released if
+    /// that run must wait first, or ends without them.
+    pub fn rewind_holding(&self, SessionLocks(saved): &SessionLocks) {
         let state = &mut *self.0.state.lock();
         state.unlocked_earlier.clone_from(saved);
         state.yieldable.retain(|lock| saved.get(lock) == Some(&0));
-        for lock in Vec::from_iter(state.of_session.keys().copied()) {
-            match state.unlocked_earlier.remove(&lock) {
-                Some(count) => _ = state.of_session.insert(lock, count),
-                None => self.set_count(state, lock, 0),
-            }
+        for (lock, count) in &mut state.of_session {
+            let earlier = state.unlocked_earlier.remove(lock);
+            state.yieldable.extend(earlier.is_none().then_some(lock));
+            *count = earlier.unwrap_or(0);
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use weir_exec::PlanCache;
 use weir_plan::{Catalog, Consulted, Delete, Insert, Plan, Query, Relations, SearchPath, Update};
-use weir_sql::{Needs, Statement};
+use weir_sql::{Effects, Needs, Statement};
 use weir_types::datetime::Zone;
 use weir_types::{Lease, PackedRows, Packer, Position, Type};
 use weir_views::ViewQuery;
@@ -54,7 +54,9 @@ pub struct Outline {
     pub needs: Needs,
     /// The relations that it uses, each in the mode in which it is to be locked.
     pub relations: Relations,
-    /// Those of them that subscriptions write, if any.
+    /// What it does besides giving rows and changing them.
+    pub effects: Effects,
+    /// Those of its relations that subscriptions write, if any.
     pub followed: Option<Arc<FollowedTables>>,
     /// Whether it is a query that names a table or a view. That follows from its text, so it holds in
     /// every catalog: a view that reads no table may be replaced by one that does.

@@ -136,6 +136,7 @@ impl Source {
             reads_catalog,
             needs,
             relations,
+            effects,
         } = bound?;
         let binding_of =
             |statement: Statement, earlier: Option<Arc<Binding>>, params, needs, relations| {
@@ -172,6 +173,7 @@ impl Source {
                         params,
                         needs,
                         relations,
+                        effects,
                     },
                     timed_read,
                     view_read,

@@ -25,6 +25,7 @@ mod reruns;
 mod sequences;
 mod serializability;
 mod sharing;
+mod shortcuts;
 mod temporary;
 mod transactions;
 mod transcripts;

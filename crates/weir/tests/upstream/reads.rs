@@ -3,7 +3,7 @@
 use postgres::fallible_iterator::FallibleIterator;
 use weir_harness::{PATIENCE, wait_for};
 
-use crate::client::{Client, run};
+use crate::client::{Client, run, sync};
 use crate::{Pair, answer, small};
 
 const COUNTER: &str = "CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE counter (id int PRIMARY KEY, n int, mood mood); INSERT INTO counter VALUES (1, 0)";
@@ -59,6 +59,23 @@ fn strict_reads_have_all_that_the_upstream_has_committed() {
         let row = wait_for("an answer", || Ok(pair.weir.query_one(&prepared, &[])?)).unwrap();
         assert_eq!(row.get::<_, String>(0), written);
     }
+}
+
+#[test]
+fn a_read_that_arrives_while_an_earlier_statement_runs_has_a_barrier_of_its_own() {
+    let mut pair = Pair::following(small(), COUNTER);
+    let mut reader = Client::connect(pair.cluster.workers[0].sql());
+    let read = [run("SELECT n FROM counter WHERE id = 1"), sync()].concat();
+    // The socket is read behind a statement that has run for a second. This one ends when it is cancelled.
+    let endless = "SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 100000) b WHERE a + b < 0";
+    reader.send(&[read.clone(), run(endless), sync()]);
+    assert!(reader.receive(1).contains("(0)"));
+    pair.there("UPDATE counter SET n = 1");
+    reader.send(&[read]);
+    pair.here("SELECT pg_sleep(1.5)");
+    Client::open(pair.cluster.workers[0].sql()).send(&[reader.cancel_request()]);
+    assert!(reader.receive(1).contains("ERROR 57014"));
+    assert_eq!(reader.receive(1), "1; 2; (1); SELECT 1; ready I");
 }
 
 #[test]
