@@ -25,7 +25,7 @@ const LEAST_FOR_CLUSTER: Duration = Duration::from_secs(1);
 
 /// The settings as a statement sees them, with what the transaction and the cluster contribute.
 pub(super) struct VisibleSettings {
-    values: Values,
+    pub values: Values,
     custom: Arc<BTreeSet<String>>,
     read_only: bool,
     isolation: Isolation,

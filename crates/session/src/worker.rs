@@ -30,7 +30,7 @@ struct Parts {
 impl Worker {
     /// A worker whose sessions commit through `gateway`, change the schema through `migrations`, and subscribe through `upstreams`.
     pub fn new(gateway: Gateway, migrations: Migrations, upstreams: Upstreams) -> Worker {
-        let topics = Arc::new(Topics::new(gateway.clone()));
+        let topics = Arc::new(Topics::new(gateway.clone(), upstreams.clone()));
         let claims = Claims::start(&gateway, &migrations);
         let (recalled, channels) = Default::default();
         Worker(Arc::new(Parts {

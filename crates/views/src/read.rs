@@ -193,6 +193,12 @@ impl Views {
         }
     }
 
+    /// Waits for the cells to reach `floor`, as long as a read does.
+    pub async fn await_cells(&self, floor: Position) -> weir_types::Result<()> {
+        let reached = timeout(MAX_LAG, self.0.cells.reach(floor)).await;
+        reached.map(drop).map_err(|_| refusal("this worker is behind the log"))
+    }
+
     /// Goes on with a read that has had to wait here.
     pub(crate) async fn overcome(
         &self,
@@ -204,12 +210,7 @@ impl Views {
         let (mut claim, (floor, _)) = (Claim::Wait, bounds);
         loop {
             match obstacle {
-                Obstacle::Lag => {
-                    if timeout(MAX_LAG, self.0.cells.reach(floor)).await.is_err() {
-                        let why = "this worker is behind the log";
-                        return Err(ReadError::Unavailable(refusal(why)));
-                    }
-                }
+                Obstacle::Lag => self.await_cells(floor).await.map_err(ReadError::Unavailable)?,
                 Obstacle::Turn(turn) => {
                     self.await_turn(turn).await?;
                     claim = Claim::Turn;

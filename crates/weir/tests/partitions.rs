@@ -217,3 +217,33 @@ fn a_worker_that_is_cut_off_answers_no_question_by_its_old_schema() -> anyhow::R
     }
     Ok(())
 }
+
+#[test]
+fn a_watch_on_a_worker_that_is_cut_off_from_its_rows_is_not_left_silent() {
+    use postgres::fallible_iterator::FallibleIterator;
+
+    let test = "a_watch_on_a_worker_that_is_cut_off_from_its_rows_is_not_left_silent";
+    let Some(cluster) = cluster_in_namespaces(test, 6) else { return };
+    let (victim, others) = cluster.workers.split_first().unwrap();
+    let [mut watcher, mut writer] = [victim, &others[0]].map(|worker| worker.connect().unwrap());
+    for sql in [
+        "CREATE TABLE users (id int PRIMARY KEY, karma int)",
+        "CREATE TABLE votes (story int, voter int, PRIMARY KEY (story, voter))",
+        "INSERT INTO users SELECT i, 1 FROM generate_series(1, 200) i",
+    ] {
+        writer.batch_execute(sql).unwrap();
+    }
+    let query = "SELECT sum(karma) FROM votes JOIN users ON id = voter WHERE story = 7";
+    watcher.batch_execute(&format!("LISTEN page; SELECT weir_watch('page', '{query}')")).unwrap();
+    let mut next = || {
+        let told = watcher.notifications().timeout_iter(weir_harness::PATIENCE).next().unwrap();
+        told.expect("the watch is silent").payload().parse::<Value>().unwrap()
+    };
+    assert_eq!(next()["add"], json!([{"sum": null}]));
+
+    victim.lose_packets_from(&addresses(others), 100).unwrap();
+    let vote = "INSERT INTO votes SELECT 7, generate_series(1, 200) ON CONFLICT DO NOTHING";
+    wait_for("the votes", || Ok(writer.batch_execute(vote)?)).unwrap();
+    let told = next();
+    assert!(told["error"]["code"] == "57P03" || told["add"] == json!([{"sum": 200}]), "{told}");
+}

@@ -16,9 +16,10 @@ pub struct Encoder {
 }
 
 impl Encoder {
-    pub fn new(columns: &[OutputColumn], zone: &Zone) -> Result<Encoder> {
+    pub fn new(columns: &[OutputColumn], zone: &Zone, has_iso_intervals: bool) -> Result<Encoder> {
         let fields = columns.iter().map(|column| (column.name[..].into(), column.ty.clone()));
-        let mut resolver = Resolver { zone: zone.clone(), ..Resolver::default() };
+        let mut resolver =
+            Resolver { zone: zone.clone(), has_iso_intervals, ..Resolver::default() };
         let row = (Expr::Column(0), Type::Record(fields.collect()));
         Ok(Encoder { width: columns.len(), to_json: resolver.function("to_json", vec![row])?.0 })
     }

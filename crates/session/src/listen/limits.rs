@@ -33,9 +33,13 @@ pub const FILLS_FOR_A_SHAPE: usize = 64;
 pub const SETTLING: Duration = Duration::from_millis(1);
 /// How often the topics look for a new catalog, if no version ends.
 pub const CATALOG_POLL: Duration = Duration::from_millis(50);
-/// How often they look whether the worker can still prove the staleness bound.
-pub const PROOF_POLL: Duration = Duration::from_millis(250);
-/// An answer is computed again no sooner than this, or than it took last time.
+/// How often they look whether they still meet their staleness bounds. That takes a pass over all of them.
+pub const PROOF_POLL: Duration = Duration::from_millis(500);
+/// An answer is computed again no sooner than this.
 pub const LEAST_INTERVAL: Duration = Duration::from_millis(10);
+/// After a computation a topic rests for as long as that took, but for at most half of the usual staleness bound.
+pub const LONGEST_REST: Duration = Duration::from_millis(500);
+/// A topic goes on trying for at least this long, however small its bound.
+pub const LEAST_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a topic waits after a fill that the worker could not make.
 pub const RETRY_AFTER: Duration = Duration::from_millis(100);

@@ -4,11 +4,12 @@
 //! watches [goes on alone](Shape::for_one).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use weir_log::Step;
-use weir_plan::{Catalog, SearchPath};
+use weir_plan::Catalog;
 use weir_sql::{Environment, Statement};
 use weir_txn::followed::FollowedTables;
 use weir_txn::statement::{Binding, Source};
@@ -22,13 +23,17 @@ use super::names::with_former_names;
 use crate::admission::Identity;
 use crate::configure::VisibleSettings;
 use crate::literals;
+use crate::settings::Values;
 
 pub struct Shape {
     source: Arc<Source>,
-    /// Those of the session that made it. Any that shares it has the same identity, search path and zone.
+    /// Those of the session that made it. Any that shares it has the same identity, search path, zone, style of
+    /// intervals and staleness bound.
     settings: VisibleSettings,
     identity: Identity,
     zone: Zone,
+    /// Unless it goes by the cluster's.
+    pub max_staleness: Option<Duration>,
     /// Whether other sessions may use it.
     is_shared: bool,
     planned: Mutex<Arc<Planned>>,
@@ -52,7 +57,7 @@ pub struct Planned {
 }
 
 impl Planned {
-    fn of(binding: &Arc<Binding>, zone: &Zone) -> Result<Planned> {
+    fn of(binding: &Arc<Binding>, settings: &VisibleSettings) -> Result<Planned> {
         let binding = binding.form(true);
         let (Statement::Query { query, locking: false, .. }, Some(read)) =
             (&binding.statement, binding.view_read.as_ref().filter(|it| !it.program.reads_clock()))
@@ -62,7 +67,8 @@ impl Planned {
                  only with their rows or with a view's window of time.",
             ));
         };
-        let encoder = Encoder::new(&query.columns, zone)?;
+        let encoder =
+            Encoder::new(&query.columns, &settings.values.zone, settings.values.has_iso_intervals)?;
         Ok(Planned {
             number: 0,
             query: read.clone(),
@@ -97,11 +103,12 @@ impl Shape {
             let catalog = &binding.catalog;
             let timeless =
                 source.bind_by_names(catalog, catalog.clone(), Default::default(), &settings)?;
-            Planned::of(&Arc::new(timeless), &settings.zone())?;
+            Planned::of(&Arc::new(timeless), &settings)?;
         }
         let (zone, bytes) = (settings.zone(), source.bytes + binding.bytes);
         Ok(Shape {
-            planned: Mutex::new(Arc::new(Planned::of(binding, &zone)?)),
+            planned: Mutex::new(Arc::new(Planned::of(binding, &settings)?)),
+            max_staleness: settings.values.max_staleness,
             is_shared: !binding.reads_settings(),
             fills: Semaphore::new(FILLS_FOR_A_SHAPE),
             binding: Default::default(),
@@ -122,6 +129,7 @@ impl Shape {
             settings,
             identity: self.identity,
             zone: self.zone.clone(),
+            max_staleness: self.max_staleness,
             is_shared: false,
             planned: Mutex::new(self.planned.lock().clone()),
             binding: Default::default(),
@@ -136,16 +144,19 @@ impl Shape {
     }
 
     /// Whether a session may use it for a `source` with the same text.
-    pub fn suits(
-        &self,
-        source: &Source,
-        (zone, path): (&Zone, &SearchPath),
-        identity: Identity,
-    ) -> bool {
+    pub fn suits(&self, source: &Source, settings: &Values, identity: Identity) -> bool {
+        let own = &self.settings.values;
         self.is_shared
             && self.identity == identity
             && self.source.declared == source.declared
-            && (&self.zone, &self.settings.path()) == (zone, path)
+            && (&own.zone, &own.path) == (&settings.zone, &settings.path)
+            && own.has_iso_intervals == settings.has_iso_intervals
+            && own.max_staleness == settings.max_staleness
+    }
+
+    /// The followed tables of its last plan.
+    pub fn followed(&self) -> Option<Arc<FollowedTables>> {
+        self.planned.lock().followed.clone()
     }
 
     /// Its plan at `step`, if its role may still run it. A plan that [continues](Planned::continues) the last keeps
@@ -162,7 +173,7 @@ impl Shape {
         if self.is_shared && binding.reads_settings() {
             return Err(no_longer_shared());
         }
-        let mut next = Planned { names, ..Planned::of(&Arc::new(binding), &self.zone)? };
+        let mut next = Planned { names, ..Planned::of(&Arc::new(binding), &self.settings)? };
         next.number = last.number + u32::from(!next.continues(&last));
         let next = Arc::new(next);
         *self.planned.lock() = next.clone();

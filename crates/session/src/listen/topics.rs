@@ -2,7 +2,10 @@
 //!
 //! A topic is either *armed* or has a task. An armed one costs nothing: it has flagged the versions of the cells that
 //! its answer came from. When one of those ends, or its plan changes, it gets a task, which computes the answer
-//! at one position, marks the watchers' mailboxes if that differs, and arms it again.
+//! at one position, marks the watchers' mailboxes if that differs, and arms it again. One that cannot be kept
+//! [fresh](freshness) ends.
+
+mod freshness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Once, Weak};
@@ -13,10 +16,11 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use weir_log::Step;
 use weir_txn::Gateway;
 use weir_types::{Error, HashMap, Position, Result, SqlState};
+use weir_upstream::Upstreams;
 use weir_views::{Dependency, ReadError};
 
 use super::delta::JsonRows;
-use super::limits::{CATALOG_POLL, LEAST_INTERVAL, PROOF_POLL, RETRY_AFTER, SETTLING};
+use super::limits::{CATALOG_POLL, LEAST_INTERVAL, LONGEST_REST, SETTLING};
 use super::mailbox::Mailbox;
 use super::shapes::Shape;
 use crate::configure::VisibleSettings;
@@ -26,6 +30,7 @@ const DEPENDENCY_BYTES: usize = 32;
 
 pub struct Topics {
     gateway: Gateway,
+    upstreams: Upstreams,
     tables: Mutex<Tables>,
     started: Once,
 }
@@ -57,6 +62,12 @@ struct Topic {
     latest: Option<Latest>,
     arming: Option<Arming>,
     not_before: Instant,
+    /// Whether its last plan reads followed tables.
+    follows: bool,
+    /// Unless it is armed, since when its last answer may have been out of date.
+    woken: Instant,
+    /// When the first of its computations failed, if all have since.
+    refused_since: Option<Instant>,
 }
 
 impl Topic {
@@ -78,6 +89,19 @@ struct Arming {
     plan: u32,
     dependencies: Box<[Dependency]>,
     _lease: weir_types::Lease,
+}
+
+/// What has come of a topic's computation, short of an error of its query.
+enum Computed {
+    Rows(JsonRows, Option<Arming>),
+    /// With the error that a read would have had, unless that would have waited or been planned again.
+    NotYet(Option<Error>),
+}
+
+/// To a watcher, a lost snapshot or a want of memory means what any refusal does: watch again.
+fn as_refusal(mut error: Error) -> Error {
+    error.code = SqlState::CANNOT_CONNECT_NOW;
+    error
 }
 
 /// A topic's last answer. An error is final.
@@ -135,11 +159,16 @@ impl Drop for Subscription {
 }
 
 impl Tables {
+    /// A topic, unless it has ended.
+    fn live(&self, id: u64) -> Option<&Topic> {
+        self.topics.get(&id).map(|topic| &**topic).filter(|topic| !topic.has_ended())
+    }
+
     /// Says whether it was armed.
     fn disarm(&mut self, id: u64) -> bool {
-        let Some(arming) = self.topics.get_mut(&id).and_then(|topic| topic.arming.take()) else {
-            return false;
-        };
+        let Some(topic) = self.topics.get_mut(&id) else { return false };
+        let Some(arming) = topic.arming.take() else { return false };
+        topic.woken = Instant::now();
         arming.dependencies.iter().for_each(|&it| _ = self.armed.remove(&(it, id)));
         true
     }
@@ -172,8 +201,8 @@ fn schema_at(step: &Step) -> (u64, u64) {
 }
 
 impl Topics {
-    pub fn new(gateway: Gateway) -> Topics {
-        Topics { gateway, tables: Mutex::default(), started: Once::new() }
+    pub fn new(gateway: Gateway, upstreams: Upstreams) -> Topics {
+        Topics { gateway, upstreams, tables: Mutex::default(), started: Once::new() }
     }
 
     /// A shape with this `text` that is in use, and `suits` the caller.
@@ -206,7 +235,7 @@ impl Topics {
     ) -> Subscription {
         self.started.call_once(|| {
             tokio::spawn(self.clone().wake_topics());
-            tokio::spawn(self.clone().end_unproved());
+            tokio::spawn(self.clone().check_freshness());
         });
         let tables = &mut *self.tables.lock();
         tables.count += 1;
@@ -214,6 +243,7 @@ impl Topics {
         let id = *tables.ids.entry((Arc::as_ptr(&shape).addr(), text.clone())).or_insert(number);
         let topic = tables.topics.entry(id).or_insert_with(|| {
             Box::new(Topic {
+                follows: shape.followed().is_some(),
                 shape,
                 text,
                 watchers: Vec::with_capacity(1),
@@ -223,6 +253,8 @@ impl Topics {
                 latest: None,
                 arming: None,
                 not_before: Instant::now(),
+                woken: Instant::now(),
+                refused_since: None,
             })
         });
         topic.watchers.push(Watcher { number, mailbox: Some(mailbox) });
@@ -258,25 +290,6 @@ impl Topics {
         }
     }
 
-    /// Ends all topics whenever a read would be refused. Their silence would say that nothing has changed.
-    async fn end_unproved(self: Arc<Self>) {
-        let stream = self.gateway.stream();
-        loop {
-            sleep(PROOF_POLL).await;
-            if self.tables.lock().topics.is_empty() {
-                continue;
-            }
-            let max_staleness = stream.head().state.settings.max_staleness;
-            if let Err(error) = self.gateway.await_proof(max_staleness).await {
-                let ids = Vec::from_iter(self.tables.lock().topics.keys().copied());
-                for id in ids {
-                    self.tables.lock().end(id, stream.head().position, &error);
-                    tokio::task::consume_budget().await;
-                }
-            }
-        }
-    }
-
     async fn follow_catalog(self: &Arc<Self>, step: &Step) {
         let address = |shape: &Arc<Shape>| Arc::as_ptr(shape).addr();
         let mut plans = HashMap::<usize, Option<u32>>::default();
@@ -295,6 +308,9 @@ impl Topics {
                     .map(|planned| planned.number),
             );
             tokio::task::yield_now().await;
+        }
+        for topic in self.tables.lock().topics.values_mut() {
+            topic.follows = topic.shape.followed().is_some();
         }
         let is_outdated = |topic: &Topic, arming: &Arming| {
             plans.get(&address(&topic.shape)) != Some(&Some(arming.plan))
@@ -320,14 +336,14 @@ impl Topics {
     async fn refresh(self: Arc<Self>, id: u64) -> Option<()> {
         loop {
             let (shape, not_before) =
-                self.tables.lock().topics.get(&id).map(|it| (it.shape.clone(), it.not_before))?;
+                self.tables.lock().live(id).map(|it| (it.shape.clone(), it.not_before))?;
             if Instant::now() < not_before {
                 Box::pin(sleep_until(not_before)).await;
             }
             let _turn = shape.fills.acquire().await.ok()?;
             let (text, floor, served) = {
                 let tables = self.tables.lock();
-                tables.topics.get(&id).map(|it| (it.text.clone(), it.floor, tables.count))?
+                tables.live(id).map(|it| (it.text.clone(), it.floor, tables.count))?
             };
             if Box::pin(self.compute_and_arm(id, (&shape, &text), floor, served)).await? {
                 return Some(());
@@ -346,12 +362,13 @@ impl Topics {
         let views = self.gateway.views();
         let step = views.reach(floor).await;
         let began = Instant::now();
-        let Some(outcome) = self.compute(shape, text, &step).await.transpose() else {
-            self.tables.lock().topics.get_mut(&id)?.not_before = Instant::now() + RETRY_AFTER;
-            return Some(false);
-        };
+        let outcome = self.compute(shape, text, &step).await;
+        self.tables.lock().topics.get_mut(&id)?.follows = shape.followed().is_some();
         let (mut rows, arming) = match outcome {
-            Ok((rows, arming)) => (Ok(Arc::new(rows)), arming),
+            Ok(Computed::Rows(rows, arming)) => (Ok(Arc::new(rows)), arming),
+            Ok(Computed::NotYet(refusal)) => {
+                return self.note_failure(id, refusal).await.map(|()| false);
+            }
             Err(error) => (Err(error), None),
         };
         // Nothing else replaces it, but to end the topic.
@@ -375,7 +392,9 @@ impl Topics {
             mailbox.mark(*watch);
         }
         topic.served = served;
-        topic.not_before = began + LEAST_INTERVAL.max(2 * began.elapsed());
+        let rested = Instant::now() + began.elapsed().min(LONGEST_REST);
+        topic.not_before = rested.max(began + LEAST_INTERVAL);
+        (topic.woken, topic.refused_since) = (Instant::now(), None);
         if topic.watchers.last().is_some_and(|newest| newest.number > served) {
             return Some(false);
         } else if has_failed {
@@ -396,16 +415,13 @@ impl Topics {
         Some(topic.arming.is_some())
     }
 
-    /// The answer at `step`, unless the worker cannot compute it just now.
-    async fn compute(
-        &self,
-        shape: &Shape,
-        text: &str,
-        step: &Arc<Step>,
-    ) -> Result<Option<(JsonRows, Option<Arming>)>> {
+    async fn compute(&self, shape: &Shape, text: &str, step: &Arc<Step>) -> Result<Computed> {
         let (planned, budget) = (shape.at(step).await?, self.gateway.session_budget());
         match planned.check_readable(step) {
-            Err(error) if error.code == SqlState::CANNOT_CONNECT_NOW => return Ok(None),
+            // The check of its freshness waits for that, as a read does.
+            Err(error) if error.code == SqlState::CANNOT_CONNECT_NOW => {
+                return Ok(Computed::NotYet(None));
+            }
             checked => checked?,
         }
         let keys = shape.keys(text, &planned)?;
@@ -417,13 +433,13 @@ impl Topics {
                     return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
                         .with_hint("Watch one key, or add a LIMIT."));
                 }
-                Err(_) => return Ok(None),
+                Err(error) => return Ok(Computed::NotYet(error.refusal().map(as_refusal))),
             };
         let arm = |dependencies: Box<[Dependency]>| {
             let lease = budget.charge(DEPENDENCY_BYTES * dependencies.len())?;
             Ok::<_, Error>(Arming { plan: planned.number, dependencies, _lease: lease })
         };
         let rows = planned.encoder.encode(&rows?, budget).await?;
-        Ok(Some((rows, dependencies.map(arm).transpose()?)))
+        Ok(Computed::Rows(rows, dependencies.map(arm).transpose()?))
     }
 }

@@ -147,7 +147,7 @@ impl Session {
         }
         let (topics, identity) = (self.worker.topics(), self.identity());
         let suits = |shape: &Shape| {
-            !binding.reads_settings() && shape.suits(source, (self.zone(), self.path()), identity)
+            !binding.reads_settings() && shape.suits(source, &self.settings.current, identity)
         };
         if let Some(shape) = topics.find_shape(source.parsed.text(), suits) {
             return Ok((shape, binding));

@@ -215,6 +215,29 @@ fn a_watch_ends_when_its_worker_cannot_prove_the_bound_and_can_be_made_again() {
 }
 
 #[test]
+fn a_watch_goes_by_its_sessions_bound_and_style_of_intervals() {
+    let (cluster, mut writer) = site(|_| {});
+    let query = "SELECT count(*) * interval '1 day 2 hours' AS length FROM votes";
+    let [mut usual, mut own] = [(); 2].map(|()| Watcher::at(&cluster.workers[0]));
+    let settings = "SET weir.max_staleness = '10min'; SET IntervalStyle = iso_8601";
+    own.client.batch_execute(settings).unwrap();
+    for watcher in [&mut usual, &mut own] {
+        let id = watcher.watch(query);
+        watcher.next();
+        let rows = answer(&mut watcher.client, query);
+        assert!(watcher.has(id, &rows), "{rows:?}");
+    }
+    writer.batch_execute("UPDATE stories SET title = NULL").unwrap();
+    usual.client.batch_execute("TABLE stories").unwrap();
+    cluster.voters[0].pause().unwrap();
+    assert_eq!(usual.next()["error"]["code"], "57P03");
+    cluster.voters[0].resume().unwrap();
+    cluster.wait_healthy().unwrap();
+    writer.batch_execute("DELETE FROM votes WHERE id > 1").unwrap();
+    assert_eq!(own.next()["add"], json!([{"length": "P1DT2H"}]));
+}
+
+#[test]
 fn rows_that_leave_a_window_of_time_are_removed() {
     let (cluster, mut writer) = site(|_| {});
     let mut run = |statement| writer.batch_execute(statement).unwrap();

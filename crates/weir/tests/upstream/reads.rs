@@ -120,6 +120,19 @@ fn a_watch_is_told_only_of_whole_transactions_and_whole_copies() {
 }
 
 #[test]
+fn a_watch_ends_when_its_upstream_is_down() {
+    let mut pair = Pair::following(small(), COUNTER);
+    pair.here("LISTEN page; SELECT weir_watch('page', 'SELECT n FROM counter')");
+    let mut expect = |part| {
+        let told = pair.weir.notifications().timeout_iter(PATIENCE).next().unwrap().expect(part);
+        assert!(told.payload().contains(part), "{}", told.payload());
+    };
+    expect(r#""add":[{"n":0}]"#);
+    pair.postgres.crash();
+    expect(r#""code":"57P03""#);
+}
+
+#[test]
 fn the_first_answer_of_a_watch_has_all_that_the_upstream_had_committed() {
     let mut pair = Pair::following(small(), "CREATE TABLE marks (id int PRIMARY KEY)");
     pair.here("LISTEN page");
