@@ -95,6 +95,7 @@ impl Connection {
         }
         if self.session.in_batch() {
             reply.pass(&self.wire);
+            self.session.note_early_reply();
         }
         Ok(true)
     }

@@ -218,7 +218,8 @@ impl Session {
                 began: now,
                 turn: self.proofs.turn(),
                 is_read_committed,
-                lag: (!is_read_committed && self.proofs.latest().is_none()).then(Lag::default),
+                lag: (!is_read_committed && self.proofs.latest().is_none())
+                    .then(|| Lag::since(now)),
                 clock: Clock::Unread,
                 view_reads: ViewReads::default(),
                 followed: FollowedTables::default(),

@@ -78,15 +78,17 @@ fn a_batch_that_comes_in_pieces_is_run_again_unless_it_asked_for_its_replies() {
 
 /// Sends a whole batch of these `statements`, and has `rival` increment counter 1 just before it commits.
 fn lose(client: &mut Client, rival: &mut Client, statements: &[Frame]) -> String {
-    rival.must("SELECT pg_advisory_lock(1)");
-    client.send(&[statements.concat(), run("SELECT pg_advisory_xact_lock(1)"), sync()]);
+    // The wait is for a table, since a batch locks its rows before it takes an advisory lock.
+    rival.must("CREATE TABLE IF NOT EXISTS gate (id int PRIMARY KEY)");
+    rival.must("BEGIN; LOCK gate");
+    client.send(&[statements.concat(), run("SELECT FROM gate"), sync()]);
     wait_for("the batch to wait", || {
         anyhow::ensure!(rows(&rival.ask("SELECT 1 FROM pg_locks WHERE NOT granted")) == ["(1)"]);
         Ok(())
     })
     .unwrap();
     rival.must(INCREMENT);
-    rival.must("SELECT pg_advisory_unlock(1)");
+    rival.must("COMMIT");
     client.receive(1)
 }
 
@@ -312,11 +314,11 @@ fn a_statement_that_is_run_again_sees_no_value_that_it_drew_itself() {
     let batch = [
         "INSERT INTO counters VALUES (4, currval('s'))",
         "INSERT INTO counters VALUES (5, nextval('s'))",
-        INCREMENT,
-        "SELECT 1 FROM counters WHERE id = 1",
+        "UPDATE counters SET n = (SELECT n FROM counters WHERE id = 1) WHERE id = 2",
     ];
     let end = lose(&mut a, &mut b, &batch.map(run));
-    assert!(end.ends_with("SELECT 1; ready I"), "{end}");
+    assert!(end.ends_with("SELECT 0; ready I"), "{end}");
+    assert_eq!(rows(&a.ask("SELECT n FROM counters WHERE id = 2")), ["(1)"]);
     assert_eq!(rows(&a.ask("SELECT n FROM counters WHERE id = 4")), ["(1)"]);
 
     // Lone writes, which keep losing to each other.

@@ -104,8 +104,9 @@ impl Topics {
     }
 
     async fn end_where(&self, test: impl Fn(u64, &Topic) -> bool, error: &Error) {
-        let passes = |(&id, topic): (&u64, &Box<Topic>)| test(id, topic).then_some(id);
-        let ids = Vec::from_iter(self.tables.lock().topics.iter().filter_map(passes));
+        let ids = Vec::from_iter(
+            self.tables.lock().topics.iter().filter(|(id, it)| test(**id, it)).map(|(&id, _)| id),
+        );
         for id in ids {
             self.tables.lock().end(id, self.gateway.stream().head().position, error);
             tokio::task::consume_budget().await;

@@ -78,11 +78,12 @@ fn an_update_is_not_redone_by_a_schema_that_has_changed() {
         &[SERIALIZABLE],
         "a: CREATE TYPE state AS ENUM ('open', 'stopped')
          a: ALTER TABLE t ADD state state DEFAULT 'open', ADD note text
-         b: SELECT pg_advisory_lock(1)
-         a: UPDATE t SET note = state::text WHERE id = 1; SELECT pg_advisory_xact_lock(1)  => waits
+         a: CREATE TABLE gate AS SELECT 1 AS id
+         d: BEGIN; LOCK gate
+         a: UPDATE t SET note = state::text WHERE id = 1; SELECT FROM gate  => waits
          b: ALTER TYPE state RENAME VALUE 'stopped' TO 'cancelled'
          b: UPDATE t SET state = 'cancelled'
-         b: SELECT pg_advisory_unlock(1)
+         d: COMMIT
          a: => ()
          a: SELECT note FROM t WHERE id = 1  => (cancelled)",
     );
