@@ -194,6 +194,11 @@ impl Tables {
     }
 }
 
+/// When a topic may be computed again, if its last computation `began` and `ended` then.
+fn next_start(began: Instant, ended: Instant) -> Instant {
+    (ended + (ended - began).min(LONGEST_REST)).max(began + LEAST_INTERVAL)
+}
+
 /// Changes whenever the catalog does, or which of its followed tables are readable.
 fn schema_at(step: &Step) -> (u64, u64) {
     let subscriptions = step.state.subscriptions.iter();
@@ -392,8 +397,7 @@ impl Topics {
             mailbox.mark(*watch);
         }
         topic.served = served;
-        let rested = Instant::now() + began.elapsed().min(LONGEST_REST);
-        topic.not_before = rested.max(began + LEAST_INTERVAL);
+        topic.not_before = next_start(began, Instant::now());
         (topic.woken, topic.refused_since) = (Instant::now(), None);
         if topic.watchers.last().is_some_and(|newest| newest.number > served) {
             return Some(false);
@@ -442,4 +446,14 @@ impl Topics {
         let rows = planned.encoder.encode(&rows?, budget).await?;
         Ok(Computed::Rows(rows, dependencies.map(arm).transpose()?))
     }
+}
+
+#[test]
+fn a_topic_rests_for_less_than_the_usual_bound_however_long_it_has_taken() {
+    let began = Instant::now();
+    let rest_ms = |taken_ms| {
+        let ended = began + std::time::Duration::from_millis(taken_ms);
+        (next_start(began, ended) - ended).as_millis()
+    };
+    assert_eq!([1, 100, 15_000].map(rest_ms), [9, 100, 500]);
 }

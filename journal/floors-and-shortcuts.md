@@ -1,0 +1,44 @@
+# One floor for each statement, and shortcuts by effects
+
+**Problem.** With no fault, pipelines lost updates under a lock, missed acknowledged rows, and committed ids out of order (bugs 19.1, 19.2, 19.4, 19.11, 19.12 and 22.6).
+Each path remembered freshness for itself: eleven places reset a horizon, and a batch's flag was dropped when it became a transaction. And each shortcut of a write had its own list of what it could not take.
+
+## Floors
+
+A session counts *turns* (`session/src/floor.rs`). One ends when input arrives, and after any statement that does more than read and change rows. The log's proof and the upstreams' barriers belong to a turn.
+That replaced the resets: `SET`, DDL and `COMMIT` end a turn by being what they are.
+
+A serializable batch that begins with a cached answer *lags* (`lag.rs`), and the mark moves with it into its transaction. Before each statement, one function says whether it must catch up.
+
+**The hard case** is a client that fetches the view's answer by a Flush, and then reads a table. The answer may lack a write that the table must have, and both must be of one snapshot. The options, all argued but the third and the last:
+
+1. *Stay at the old position,* as 0.4 did. That is a wrong answer.
+2. *Wait for a proof before every early reply.* It never fails and is the simplest, but a read of a view would gain a round trip, and lose its grace.
+3. *Ask for a proof with the early reply, and do not wait for it.* Built first, and dropped before it failed: a write made just after the reply can overtake that proof, and would fail a batch that was right.
+4. *Move on as far as the entries that are no later than the batch's first read,* and give `40001` if the answers differ there. After that failure the connection takes the second way, so that a retry succeeds.
+
+The fourth rests on the cluster's clock. A worker's own clock is used wherever it lies within what the last proof allows, so with synchronized clocks it is exact. A worker whose clock is slow errs by at most that proof's round trip.
+A write could be missed only if it was stamped, committed and acknowledged, and the batch sent, all within that time. A batch whose client has seen nothing uses a proof, and no clock.
+
+**A lock's floor.** A serializable transaction whose earlier reads have changed cannot move past its lock's last holder. PostgreSQL stays at its snapshot too. But a batch that nobody has seen is run again instead, and keeps its locks meanwhile. If it let them go, it would lose in the same way each time.
+
+## Shortcuts
+
+The binder lists a statement's effects once (`sql/src/effects.rs`), through its views, defaults, `RETURNING` and `ON CONFLICT`. The six functions that each searched a part of the plan are gone. `session/src/shortcut.rs` decides by that list.
+
+A batch still begins without locks. It takes them before a statement that could tell, and for each write from then on. The options:
+
+1. *Forbid only the leader's redo after a draw.* A conflict then orders the ids. But a rival that locks the row and leaves it unchanged causes no conflict.
+2. *Lock only the rows that were updated.* A pipeline of inserts would keep its speed, but a unique key or a foreign key's parent can be the lock too.
+3. *Lock all earlier writes.* Chosen.
+
+**Costs,** counted in round trips to the leader and not timed:
+
+| | Before | After |
+|---|--:|--:|
+| A batch of *n* inserts with serial ids | *n* + 1 | 2*n* + 1 |
+| A batch of *n* writes under `lock_timeout`, or a whole block under `statement_timeout` | 1 | *n* + 1 |
+| An update of a hot row and an insert with a serial id, at once | 2, and the leader redoes the update | 4, and the row is held for 3 |
+| A batch of plain writes, or of reads of views | unchanged | |
+
+**Left.** A batch without locks still waits for rows at its commit. So it can hold a table that a later statement of its own has read while it waits, and deadlock with a transaction that has the row and then locks that table.
