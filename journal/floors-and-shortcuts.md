@@ -10,15 +10,12 @@ That replaced the resets: `SET`, DDL and `COMMIT` end a turn by being what they 
 
 A serializable batch that begins with a cached answer *lags* (`lag.rs`), and the mark moves with it into its transaction. Before each statement, one function says whether it must catch up.
 
-**The hard case** is a client that fetches the view's answer by a Flush, and then reads a table. The answer may lack a write that the table must have, and both must be of one snapshot. The options, all argued but the third and the last:
+**The hard case** is a client that fetches the view's answer by a Flush, and then reads a table. The answer may lack a write that the table must have, and both must be of one snapshot. The options:
 
-1. *Stay at the old position,* as 0.4 did. That is a wrong answer.
-2. *Wait for a proof before every early reply.* It never fails and is the simplest, but a read of a view would gain a round trip, and lose its grace.
-3. *Ask for a proof with the early reply, and do not wait for it.* Built first, and dropped before it failed: a write made just after the reply can overtake that proof, and would fail a batch that was right.
-4. *Move on as far as the entries that are no later than the batch's first read,* and give `40001` if the answers differ there. After that failure the connection takes the second way, so that a retry succeeds.
-
-The fourth rests on the cluster's clock. A worker's own clock is used wherever it lies within what the last proof allows, so with synchronized clocks it is exact. A worker whose clock is slow errs by at most that proof's round trip.
-A write could be missed only if it was stamped, committed and acknowledged, and the batch sent, all within that time. A batch whose client has seen nothing uses a proof, and no clock.
+1. *Stay at the old position,* as 0.4 did. The table's read then lacks an acknowledged write.
+2. *Wait for a proof before every early reply.* It is always right, and the simplest. But a read of a view would gain a round trip, and lose its grace.
+3. *Give `40001` if the answer lacked a write from before the batch.* Built twice: by a proof that the early reply asked for and did not wait for, which a later write could overtake, and by the entries' times. The test of serializability refused it, since a batch that only reads must never fail.
+4. *Move on if the answers still hold, and otherwise stay.* A connection that has had to stay takes the second way from then on. Chosen, so the first such batch of a connection can still miss a write.
 
 **A lock's floor.** A serializable transaction whose earlier reads have changed cannot move past its lock's last holder. PostgreSQL stays at its snapshot too. But a batch that nobody has seen is run again instead, and keeps its locks meanwhile. If it let them go, it would lose in the same way each time.
 

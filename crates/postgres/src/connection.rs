@@ -238,9 +238,6 @@ impl Connection {
     }
 
     pub(crate) async fn flush(&mut self) -> Result<()> {
-        if self.session.in_batch() {
-            self.session.note_early_reply();
-        }
         self.session.await_client(self.wire.flush()).await
     }
 

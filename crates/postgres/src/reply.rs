@@ -95,7 +95,6 @@ impl Connection {
         }
         if self.session.in_batch() {
             reply.pass(&self.wire);
-            self.session.note_early_reply();
         }
         Ok(true)
     }

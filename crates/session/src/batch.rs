@@ -25,7 +25,6 @@ use weir_txn::workspace::{Purpose, Workspace};
 use weir_types::{Position, Value};
 
 use super::floor::Turn;
-use super::lag::Lag;
 use super::view_reads::ViewReads;
 use super::{Company, Session};
 
@@ -43,7 +42,8 @@ pub(super) struct ReadBatch {
     /// The turn of its first read.
     pub turn: Turn,
     pub is_read_committed: bool,
-    pub lag: Option<Lag>,
+    /// See [`crate::lag`].
+    pub lags: bool,
     clock: Clock,
     pub view_reads: ViewReads,
     /// The followed tables of those reads, which are readable at `step`. Elsewhere in the range, an answer may be true
@@ -218,8 +218,7 @@ impl Session {
                 began: now,
                 turn: self.proofs.turn(),
                 is_read_committed,
-                lag: (!is_read_committed && self.proofs.latest().is_none())
-                    .then(|| Lag::since(now)),
+                lags: !is_read_committed && self.proofs.latest().is_none(),
                 clock: Clock::Unread,
                 view_reads: ViewReads::default(),
                 followed: FollowedTables::default(),
@@ -282,9 +281,9 @@ impl Session {
         if let Some(mut batch) = self.batch.take() {
             assert!(self.transaction.is_none(), "a batch of reads is its only transaction");
             let now = batch.now();
-            let ReadBatch { view_reads, workspace, is_read_committed, lag, .. } = *batch;
+            let ReadBatch { view_reads, workspace, is_read_committed, lags, .. } = *batch;
             let open = self.open_implicit();
-            open.lag = lag;
+            open.lags = lags;
             open.isolation = match is_read_committed {
                 true => Isolation::ReadCommitted,
                 false => Isolation::Serializable,

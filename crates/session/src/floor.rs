@@ -102,7 +102,7 @@ impl Session {
     #[inline]
     pub(crate) fn floor_at_hand(&self, binding: &Outline) -> Option<Position> {
         let proof = self.proofs.horizon.as_ref()?.proof;
-        let is_latest = self.serial_batch().map_or(proof.is_latest, |batch| batch.lag.is_none());
+        let is_latest = self.serial_batch().map_or(proof.is_latest, |batch| !batch.lags);
         (is_latest || !self.is_strict(binding)).then(|| self.floor_for(proof.position))
     }
 

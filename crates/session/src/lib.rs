@@ -124,7 +124,7 @@ pub struct Session {
     /// Likewise the latest time.
     time_seen: i64,
     proofs: floor::Proofs,
-    /// Whether a batch has failed because it [lagged](lag) past its first replies.
+    /// Whether a batch has [lagged](lag) past its first replies, and then could not catch up.
     proves_before_replies: bool,
     ahead: ReadsAhead,
     /// Reads that are not yet in the worker's counter, which every thread shares.

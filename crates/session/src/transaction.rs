@@ -61,8 +61,8 @@ pub(super) struct Transaction {
     /// The subscriptions for which its snapshot has been made fresh.
     fresh_for: Vec<weir_plan::SubscriptionId>,
     data: Option<Data>,
-    /// Present while it is a batch that [lags](crate::lag).
-    pub lag: Option<crate::lag::Lag>,
+    /// Whether it is a batch that [lags](crate::lag).
+    pub lags: bool,
     pub actions: crate::listen::Actions,
 }
 
@@ -191,7 +191,7 @@ impl Session {
                 savepoints: Vec::new(),
                 fresh_for: Vec::new(),
                 data: None,
-                lag: None,
+                lags: false,
                 actions: Default::default(),
             })
         })

@@ -349,7 +349,7 @@ impl Session {
     pub async fn lock_before_reply(&mut self, until: &mut Option<Instant>) -> Result<()> {
         self.start_clock();
         if self.proves_before_replies && self.lags() && self.are_tables_strict() {
-            self.catch_up(Need::Attempt).await?;
+            self.catch_up(Need::Freshness).await?;
         }
         self.lock_relations_read().await?;
         self.lock_for_moment(until).await?;

@@ -100,16 +100,16 @@ fn a_read_of_a_table_has_every_earlier_write_whatever_follows_the_view_before_it
 }
 
 #[test]
-fn a_batch_whose_client_has_seen_an_old_answer_fails_once_rather_than_miss_a_write() {
-    let (mut bank, mut failures) = (Bank::open(), 0);
+fn a_connection_that_fetches_a_view_before_it_reads_a_table_lags_at_most_once() {
+    let (mut bank, mut misses) = (Bank::open(), 0);
     for _ in 0..5 {
         let read = bank.vote();
         bank.client.step(run(SUMMARY));
         let reply = bank.client.exchange(&pipeline(&[&read]), 1);
-        failures += u32::from(reply.contains("ERROR 40001"));
-        assert!(reply.contains("(found)") || reply.contains("ERROR 40001"), "{reply}");
+        assert!(!reply.contains("ERROR"), "{reply}");
+        misses += u32::from(!reply.contains("(found)"));
     }
-    assert!(failures <= 1, "{failures}");
+    assert!(misses <= 1, "{misses}");
 }
 
 #[test]
