@@ -12,4 +12,4 @@
 
 **Cost.** A scan that outgrows its head computes the sort keys of the rows that come again: at most a third more than the rows that it reads. It was not timed.
 
-**Test.** `every_plan_gives_the_same_rows` in `crates/exec/tests/exec/random_plans.rs`. For half of its seeds the snapshot now has any head at hand, and gives any number of rows, as shortened heads and long rows do.
+**Test.** `a_page_of_merged_lists_has_each_row_once_however_their_heads_come` in `crates/exec/tests/exec/random_plans.rs`. There, and for half of the seeds of `every_plan_gives_the_same_rows`, the snapshot has any head at hand, and gives any number of rows, as shortened heads and long rows do.

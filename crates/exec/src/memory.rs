@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use weir_plan::{Catalog, Lookup, Prefix, Range, RowOrder, Target};
+use weir_plan::{Catalog, Lent, Lookup, Prefix, Range, RowOrder, Target};
 use weir_types::{Change, IndexId, Key, PackedRow, Result, Row, SequenceId, TableId};
 
 use crate::{Budget, Materializations, Page, Snapshot, Sources, Transaction};
@@ -134,7 +134,7 @@ impl MemorySnapshot {
 
     /// The first of some `rows` that `range` has, as many as a store would give. It has others unless it `is_complete`.
     fn first_of(&self, rows: Vec<&[u8]>, is_complete: bool, range: &Range) -> Prefix {
-        let wanted = match self.whim(4) {
+        let wanted = match self.whim(2) {
             0 => range.rows,
             _ => 1 + self.whim(2 * range.rows.min(PAGE_ROWS)),
         };
@@ -231,6 +231,14 @@ impl Snapshot for MemorySnapshot {
         }
         let all = self.kept.lock().get(&(range.index, range.key.clone(), range.reverse))?.clone();
         Some(self.first_of(all.rows.iter().collect(), true, range))
+    }
+
+    fn lend(&self, heads: weir_plan::Heads, take: &mut dyn FnMut(usize, Lent)) {
+        for nth in 0..heads.keys.len() {
+            let rows = [heads.rows, heads.first_rows][self.whim(2)];
+            self.at_hand(&Range { rows, ..heads.range(nth) })
+                .inspect(|head| take(nth, head.lent()));
+        }
     }
 
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {

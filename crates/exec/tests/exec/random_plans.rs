@@ -154,7 +154,7 @@ fn forms_of_statements(rule: &str) -> &'static [&'static str] {
             "SELECT id FROM <rows> x WHERE <owner> AND (b, c, id) <sign> (?, ?, 9) ORDER BY b<way>, c<way>, id <limit>",
             "SELECT id FROM <rows> x WHERE <owner> AND b IN (?, ?, ?) ORDER BY b<way>, <order x> <limit>",
             "SELECT id FROM <table> x WHERE <fallible>",
-            "SELECT y.id FROM s x JOIN t y ON y.a = x.a WHERE x.id < 9 AND y.b <sign> ? ORDER BY y.b<way>, y.id <limit>",
+            "SELECT y.id FROM s x JOIN t y ON y.a = x.id WHERE x.id IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11) AND y.u >= ? ORDER BY y.u <limit>",
             "SELECT x.id FROM <table> x JOIN (SELECT DISTINCT p, a FROM t) y ON y.p = x.p WHERE y.a = ? AND <tests x>",
             "SELECT id FROM early x WHERE id <not>IN (SELECT max(id) FROM t GROUP BY p)",
         ],
@@ -270,6 +270,7 @@ impl Case<'_> {
         self.postgres.batch_execute(plain).unwrap();
         self.bare.run(plain).unwrap();
         let mut more = vec!["CREATE INDEX ON <table> <index>"; random.random_range(1..8)];
+        more.extend(random.random_bool(0.5).then_some("CREATE INDEX ON t (a, u)"));
         more.push("CREATE MATERIALIZED VIEW of_t WITH (key = '<column>') AS SELECT * FROM t");
         for sql in more.into_iter().map(|text| expand(text, "", random)) {
             self.indexed.run(&sql).unwrap();
@@ -336,4 +337,20 @@ fn every_plan_gives_the_same_rows() {
     }
     println!("{reached:#?}");
     assert!(chosen_seeds().is_some() || reached.values().all(|&count| count > 0), "{reached:?}");
+}
+
+#[test]
+fn a_page_of_merged_lists_has_each_row_once_however_their_heads_come() {
+    let mut database = Database::after(
+        "CREATE TABLE posts (at int PRIMARY KEY, author int); CREATE INDEX ON posts (author, at);
+        INSERT INTO posts SELECT g, CASE WHEN g > 100 THEN 1 ELSE 2 + g % 2 END FROM generate_series(1, 200) g",
+    );
+    database.snapshot.is_fickle = true;
+    for (cursor, count) in (90..=200).cartesian_product([3, 10, 40]) {
+        let page = format!(
+            "SELECT at FROM posts WHERE author IN (1, 2, 3, 4, 5) AND at <= {cursor} ORDER BY at DESC LIMIT {count}"
+        );
+        let expected = (0..count).map(|nth| (cursor - nth).to_string()).collect();
+        assert_eq!(database.begin().run(&page), Ok(expected), "{page}");
+    }
 }
