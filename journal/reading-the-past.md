@@ -23,8 +23,9 @@ a read gives the rows of another time: it gives those of the moment, or `55000`.
 The worker keeps the cluster's state of that entry too, which is a pointer. That gives the session the schema of the time, and so a dropped table.
 Views are computed from the tables, since cached answers are of the present.
 
-A role needs its rights both then and now. With only the old ones, a revoked role could read on. The first version took only today's, and an independent test showed the hole: drop a secret column,
+In 0.4 a role needed its rights both then and now. With only the old ones, a revoked role could read on. The first version took only today's, and an independent test showed the hole: drop a secret column,
 grant the rest, and the grantee reads the secret for a quarter of an hour.
+That rule had [three more holes](bugs/23.6-the-past-undid-revocations.md), so now only a superuser reads the past.
 
 `weir.history` is stored as a setting of all roles, which the catalog of 0.3 already has room for.
 

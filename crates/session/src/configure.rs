@@ -106,10 +106,7 @@ impl Session {
     /// Applies a setting that the client gave on connecting.
     pub fn configure(&mut self, name: &str, value: &str) -> Result<()> {
         let name = name.to_ascii_lowercase();
-        match &*name {
-            AS_OF => self.set_as_of(Some(value), false)?,
-            _ => self.settings.set(&name, Some(value), false, self.worker.session_budget())?,
-        }
+        self.settings.set(&name, Some(value), false, self.worker.session_budget())?;
         self.settings.keep_as_initial();
         Ok(())
     }

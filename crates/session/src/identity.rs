@@ -8,7 +8,7 @@ use weir_types::{Error, Notice, Result, SqlState};
 
 use super::Session;
 use crate::Worker;
-use crate::settings::{ROLE, USER, denied, is_for_backups, is_looked_up, takes_superuser};
+use crate::settings::{AS_OF, ROLE, USER, denied, is_for_backups, is_looked_up, takes_superuser};
 
 impl Worker {
     /// A catalog within the cluster's staleness bound, so that no old password lets anyone in.
@@ -63,6 +63,8 @@ impl Session {
             }
             result => result?,
         }
+        // Only now are its role and its time zone known.
+        self.set_as_of(asked.get(AS_OF), false)?;
         self.note_standby();
         self.settings.keep_as_initial();
         Ok(())

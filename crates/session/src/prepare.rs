@@ -426,7 +426,7 @@ impl Session {
     pub(super) async fn current_binding(&mut self, statement: &Prepared) -> Result<Arc<Binding>> {
         self.note_start_of_binding();
         let binding = self.rebind(statement, &self.catalog()).await?;
-        self.check_was_allowed(&binding)?;
+        self.check_may_read_past(&binding)?;
         // A transaction keeps its catalog, but not what has been revoked since.
         if self.pinned_catalog().is_some() && binding.needs.names_a_relation() {
             self.confirm_allowed(binding.clone()).await?;

@@ -1,8 +1,10 @@
 //! `weir.as_of`: reads of the tables and views as they were at a [moment](moments) of the past.
 //!
 //! While it is set, the session's catalog is that of the moment, and each query is computed from the store at the
-//! moment's position. It takes the rights of both then and today, uses no cached answer and no lock, and can write nothing. A
+//! moment's position. It uses no cached answer and no lock, and can write nothing. A
 //! replica that lacks the position declines, so a read gives the rows of the moment or fails. See `journal/reading-the-past.md`.
+//!
+//! Only a superuser may read the past. What hides a row from a role may itself be rows, such as those of a team's members.
 
 mod moments;
 
@@ -21,7 +23,7 @@ use weir_types::datetime::Zone;
 use weir_types::{Error, Result, SqlState, Type, Value};
 
 pub(crate) use self::moments::Moments;
-use crate::settings::{AS_OF, HISTORY, parse_duration};
+use crate::settings::{AS_OF, HISTORY, denied, parse_duration};
 use crate::{Prepared, Rows, Session};
 
 const USUAL_HISTORY: Duration = Duration::from_secs(15 * 60);
@@ -53,7 +55,7 @@ pub(crate) struct Past {
 }
 
 impl Past {
-    /// Its catalog, with the rights of the `latest`.
+    /// Its catalog, with the roles and rights of the `latest`. The session's role may be newer than the moment.
     pub fn catalog(&self, latest: &Catalog) -> Arc<Catalog> {
         let (own, known) = (&self.step.state.catalog, &mut *self.with_rights.lock());
         if known.0 != latest.version() {
@@ -96,6 +98,7 @@ impl Session {
         let past = match value.map(str::trim) {
             None => self.settings.initial().past.clone(),
             Some("") => None,
+            Some(_) if !self.is_superuser() => return Err(denied(AS_OF)),
             Some(text) => Some(Arc::new(self.find_past(text)?)),
         };
         if past.is_some() && self.pinned_catalog().is_some() {
@@ -151,22 +154,13 @@ impl Session {
         Ok(())
     }
 
-    /// Fails unless the role could have run `binding` at the session's moment too, if it has one. A right that was granted
-    /// since may be for what is left once secrets have been dropped, deleted or hidden by a view.
-    pub(crate) fn check_was_allowed(&self, binding: &Binding) -> Result<()> {
-        let Some(past) = self.past().filter(|_| binding.needs.names_a_relation()) else {
-            return Ok(());
-        };
-        let (head, then) = (self.worker.stream().head(), &past.step.state.catalog);
-        let is_superuser =
-            head.state.catalog.roles().get(self.role()).is_some_and(|it| it.superuser);
-        let role = then.roles().get(self.role()).map_or(RoleId::PUBLIC, |it| it.id);
-        if is_superuser || binding.needs.check(role, then).is_ok() {
-            return Ok(());
+    /// Fails if `binding` would show the past to a role that the session has taken since, or that is no longer a superuser.
+    pub(crate) fn check_may_read_past(&self, binding: &Binding) -> Result<()> {
+        if self.past().is_some() && binding.needs.names_a_relation() && !self.is_superuser() {
+            let message = format!("only a superuser can read while {AS_OF} is set");
+            return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
         }
-        let message = format!("permission denied as of {}", past.shown(self.zone()));
-        Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
-            .with_detail("To read the past, a role needs the right both then and now."))
+        Ok(())
     }
 
     pub(crate) async fn query_past(

@@ -130,28 +130,32 @@ fn tables_and_views_are_as_they_were_whatever_has_been_done_to_them() {
 }
 
 #[test]
-fn a_right_that_was_granted_since_shows_nothing_of_the_past() {
+fn only_a_superuser_reads_the_past() {
     let (cluster, mut root) = start(
         1,
         "CREATE TABLE people (id int PRIMARY KEY, secret text); INSERT INTO people VALUES (1, 'x'), (2, 'y');
-         CREATE VIEW listed AS SELECT id FROM people; CREATE USER guest; CREATE USER joiner;
-         CREATE ROLE staff; GRANT SELECT ON people, listed TO staff;
-         CREATE FUNCTION secrets() RETURNS text STABLE LANGUAGE sql AS 'SELECT max(secret) FROM people';
-         CREATE TABLE open (id int PRIMARY KEY); GRANT SELECT ON open TO PUBLIC",
+         CREATE VIEW listed AS SELECT id FROM people; CREATE USER guest; GRANT SELECT ON people, listed TO guest;
+         CREATE FUNCTION secrets() RETURNS text STABLE LANGUAGE sql AS 'SELECT max(secret) FROM people'",
     );
-    let set = format!("SET weir.as_of = '{}'", next_moment(&cluster));
-    for change in [
-        "DROP FUNCTION secrets; ALTER TABLE people DROP secret",
-        "CREATE OR REPLACE VIEW listed AS SELECT id FROM people WHERE id = 1",
-        "CREATE USER new; GRANT SELECT ON people, listed TO guest, new; GRANT staff TO joiner",
-        "CREATE USER boss SUPERUSER",
-    ] {
-        root.batch_execute(change).unwrap();
+    let moment = next_moment(&cluster);
+    let set = format!("SET weir.as_of = '{moment}'");
+    root.batch_execute("DROP FUNCTION secrets; ALTER TABLE people DROP secret").unwrap();
+    root.batch_execute("CREATE USER boss SUPERUSER; CREATE USER deputy SUPERUSER").unwrap();
+    let mut guest = connect_as(&cluster.workers[0], "guest");
+    assert_eq!(code(&mut guest, &set), "42501");
+    assert_eq!(code(&mut guest, "SELECT set_config('weir.as_of', '-1s', false)"), "42501");
+    let refusal = connect_at(&cluster.workers[0], "guest", &moment).err().unwrap();
+    assert_eq!(refusal.code().unwrap().code(), "42501");
+
+    let [mut boss, mut deputy] = ["boss", "deputy"].map(|it| connect_as(&cluster.workers[0], it));
+    for client in [&mut boss, &mut deputy] {
+        let read = format!("PREPARE p AS TABLE listed; {set}");
+        client.batch_execute(&read).unwrap();
+        assert_eq!(lines(client, "SELECT secrets()"), ["y"]);
     }
-    for role in ["guest", "new", "joiner"] {
-        let mut client = connect_as(&cluster.workers[0], role);
-        assert_eq!(lines(&mut client, "PREPARE p AS TABLE listed; EXECUTE p"), ["1"]);
-        client.batch_execute(&set).unwrap();
+    boss.batch_execute("SET ROLE guest").unwrap();
+    root.batch_execute("ALTER USER deputy NOSUPERUSER; GRANT guest TO deputy").unwrap();
+    for client in [&mut boss, &mut deputy] {
         for read in [
             "TABLE people",
             "TABLE listed",
@@ -162,33 +166,43 @@ fn a_right_that_was_granted_since_shows_nothing_of_the_past() {
             "DECLARE c CURSOR WITH HOLD FOR TABLE people",
             "SELECT set_config('a.b', (SELECT max(secret) FROM people), false)",
         ] {
-            assert_eq!(code(&mut client, read), "42501", "{role}: {read}");
+            assert_eq!(code(client, read), "42501", "{read}");
         }
-        assert_eq!(lines(&mut client, "SELECT count(*) FROM open"), ["0"]);
-        assert_eq!(lines(&mut client, "RESET weir.as_of; TABLE listed"), ["1"]);
+        assert_eq!(lines(client, "RESET weir.as_of; SELECT count(*) FROM listed"), ["2"]);
     }
-    let mut boss = connect_as(&cluster.workers[0], "boss");
-    assert_eq!(lines(&mut boss, &format!("{set}; SELECT secrets()")), ["y"]);
+}
+
+fn connect_at(worker: &Node, role: &str, moment: &str) -> Result<Client, postgres::Error> {
+    let mut config: postgres::Config =
+        format!("postgres://{role}@{}/weir", worker.sql()).parse()?;
+    config
+        .options(&format!("-c weir.as_of={}", moment.replace(' ', "\\ ")))
+        .connect(postgres::NoTls)
 }
 
 #[test]
-fn the_past_is_only_read_and_by_rights_that_are_still_held() {
-    let (cluster, mut root) = start(
-        1,
-        &format!(
-            "{NOTES}; CREATE SEQUENCE s; CREATE USER former; CREATE USER reader; GRANT SELECT ON notes TO former, reader"
-        ),
-    );
+fn a_local_time_in_the_startup_packet_is_in_the_zone_of_the_database() {
+    let (cluster, mut root) = start(1, "ALTER DATABASE weir SET timezone = 'Asia/Tokyo'");
+    let moment = next_moment(&cluster);
+    let local =
+        lines(&mut root, &format!("SELECT timestamptz '{moment}' AT TIME ZONE 'Asia/Tokyo'"));
+    let mut client = connect_at(&cluster.workers[0], "weir", &local[0]).unwrap();
+    for reset in ["", "SET weir.as_of = ''; RESET weir.as_of;"] {
+        assert_eq!(
+            lines(&mut client, &format!("{reset} SHOW weir.as_of")),
+            [format!("{}+09", local[0])]
+        );
+    }
+}
+
+#[test]
+fn the_past_is_only_read() {
+    let (cluster, mut root) =
+        start(1, &format!("{NOTES}; CREATE SEQUENCE s; CREATE USER reader SUPERUSER"));
     let set = format!("SET weir.as_of = '{}'", next_moment(&cluster));
     root.batch_execute("DELETE FROM notes").unwrap();
-    let [mut former, mut reader] =
-        ["former", "reader"].map(|it| connect_as(&cluster.workers[0], it));
-    for client in [&mut former, &mut reader] {
-        assert_eq!(lines(client, &format!("{set}; SELECT count(*) FROM notes")), ["1000"]);
-        assert_eq!(code(client, "TABLE total"), "42501");
-    }
-    root.batch_execute("REVOKE SELECT ON notes FROM former").unwrap();
-    assert_eq!(code(&mut former, "SELECT count(*) FROM notes"), "42501");
+    let mut reader = connect_as(&cluster.workers[0], "reader");
+    assert_eq!(lines(&mut reader, &format!("{set}; SELECT count(*) FROM notes")), ["1000"]);
 
     assert_eq!(code(&mut root, &format!("BEGIN; TABLE notes; {set}")), "25001");
     root.batch_execute("ROLLBACK").unwrap();
