@@ -40,7 +40,7 @@ pub(crate) const AS_OF: &str = "weir.as_of";
 pub(crate) const HISTORY: &str = "weir.history";
 /// A position in the upstream's log, which reads must reflect.
 pub(crate) const AFTER_LSN: &str = "weir.after_lsn";
-pub(crate) const LOG_MIN_DURATION: &str = "log_min_duration_statement";
+pub(crate) const LOG_MIN_DURATION: &str = weir_sql::ddl::LOG_MIN_DURATION;
 pub(crate) const IN_HOT_STANDBY: &str = "in_hot_standby";
 const COPY: &str = "weir.copy";
 const PREPARE_VIEWS: &str = "weir.prepare_views";

@@ -72,10 +72,11 @@ pub(crate) use self::like::TableQuery;
 pub(crate) use self::orphans::acting_owner;
 pub use self::outdated::{outdated, rebind, refuse};
 pub use self::renew::{OldRows, renew, renew_indexes};
+pub(crate) use self::restore::{BEGIN as RESTORE_BEGIN, FINISH as RESTORE_FINISH};
 pub use self::restore::{
     MARKER as RESTORE_MARKER, backed_up, fence_of, image, image_in, restore_object, superseded,
 };
-pub use self::role::MAX_SETTINGS;
+pub use self::role::{LOG_MIN_DURATION, MAX_SETTINGS};
 pub(crate) use self::sequence::drawn_by;
 pub use self::size::check_size;
 pub(crate) use self::truncate::with_referrers;

@@ -17,6 +17,8 @@ use super::editor::{Editor, describe};
 use crate::ast::{self, bail, cast, refuse};
 use crate::{Statement, bind};
 
+/// The one stored setting that only a superuser may set or reset.
+pub const LOG_MIN_DURATION: &str = "log_min_duration_statement";
 /// How many settings a role may have for one database, or for all.
 pub const MAX_SETTINGS: usize = 64;
 /// How much a plain role may store for itself. That takes no grant, and counts toward the limit on the whole schema.
@@ -216,12 +218,17 @@ impl Editor {
         };
         let most = bytes(&role).max(MAX_OWN_SETTINGS_BYTES);
         let settings = role.settings.entry(database.map(|it| it.id)).or_default();
+        let is_superuser = self.viewpoint().is_superuser();
+        let may_reset = |name: &str| is_superuser || name != LOG_MIN_DURATION;
         match bind::set(alter.setstmt.as_ref().ok_or_else(ast::malformed)?)? {
             Statement::Set { name, value: Some(value), .. } => drop(settings.insert(name, value)),
             Statement::Set { name, .. } | Statement::Reset(Some(name)) => {
+                if !may_reset(&name) {
+                    bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{name}\"");
+                }
                 drop(settings.remove(&name))
             }
-            Statement::Reset(None) => settings.clear(),
+            Statement::Reset(None) => settings.retain(|name, _| !may_reset(name)),
             _ => return Err(Error::unsupported("this form of SET for a role or a database")),
         }
         if settings.len() > MAX_SETTINGS {

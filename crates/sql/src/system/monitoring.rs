@@ -4,7 +4,7 @@
 //! `pg_monitor` sees all of those, and Weir's own tables too, less whatever could quote a row that it may not read.
 
 use weir_expr::Expr;
-use weir_plan::{ObjectId, Plan, Privilege};
+use weir_plan::{ObjectId, Plan, Privilege, View};
 
 use super::{Declaration, Source, SystemTable};
 use crate::viewpoint::Viewpoint;
@@ -72,15 +72,7 @@ impl SystemTable {
                 (STATEMENTS, "query") => (is_own("userid"), denial()),
                 (STATEMENTS, "queryid") => (is_own("userid"), Expr::NULL),
                 ("weir_hot_keys", "value") => {
-                    let may = |id| {
-                        crate::needs::allows(
-                            at.path.role,
-                            ObjectId::View(id),
-                            Privilege::Select,
-                            at.catalog,
-                        )
-                    };
-                    let views = at.catalog.views().map(|it| it.id).filter(|&id| may(id));
+                    let views = at.catalog.views().filter(|it| may_read(it, at)).map(|it| it.id);
                     (is_among(".view", views.map(|id| id.0).collect()), denial())
                 }
                 // The errors of a subscription may quote the upstream's rows.
@@ -94,4 +86,13 @@ impl SystemTable {
         };
         rows.project(self.columns.iter().map(|it| shown(it.name)).collect())
     }
+}
+
+/// Whether the viewer could connect to the database of `view`, name it and select from it.
+fn may_read(view: &View, at: &Viewpoint) -> bool {
+    let schema = view.belongs.schema;
+    let database = at.catalog.namespaces().get(schema).and_then(|it| it.database);
+    crate::needs::allows(at.path.role, ObjectId::View(view.id), Privilege::Select, at.catalog)
+        && at.may(Privilege::Usage, schema)
+        && database.is_some_and(|id| at.may(Privilege::Connect, id))
 }

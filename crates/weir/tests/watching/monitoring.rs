@@ -205,6 +205,10 @@ fn slow_statements_are_logged_without_their_passwords() {
     web.batch_execute("SELECT pg_sleep(0.12)").unwrap();
     awaited("role=\"web\" database=\"weir\" statement=\"SELECT pg_sleep(0.12)\"", 1);
     root.batch_execute("ALTER ROLE web SET log_min_duration_statement = '1h'").unwrap();
+    for reset in ["RESET log_min_duration_statement", "SET log_min_duration_statement TO DEFAULT"] {
+        assert_eq!(code(&mut web, &format!("ALTER ROLE web {reset}")), "42501");
+    }
+    web.batch_execute("ALTER ROLE web RESET ALL").unwrap();
     web.batch_execute("SELECT pg_sleep(0.13)").unwrap();
 
     root.batch_execute("SET log_min_duration_statement = 0").unwrap();
@@ -215,6 +219,28 @@ fn slow_statements_are_logged_without_their_passwords() {
     awaited("ALTER ROLE web PASSWORD", 1);
     assert_eq!(["FROM v WHERE", "WHERE true", "0.11)", "0.13)"].map(logged), [5000, 1, 0, 0]);
     assert!(!worker.log().contains("secret"));
+}
+
+#[test]
+fn a_monitor_sees_hot_keys_only_of_a_view_that_it_can_reach() {
+    let cluster = start(1);
+    let mut root = cluster.workers[0].connect().unwrap();
+    root.batch_execute(
+        "CREATE USER exporter IN ROLE pg_monitor; CREATE SCHEMA auth; CREATE TABLE auth.tokens (token text PRIMARY KEY);
+        CREATE MATERIALIZED VIEW auth.sessions WITH (key = 'token') AS TABLE auth.tokens;
+        GRANT SELECT ON auth.sessions TO PUBLIC",
+    )
+    .unwrap();
+    let mut exporter = connect_as(&cluster.workers[0], "exporter");
+    let hit = root.prepare("SELECT * FROM auth.sessions WHERE token = $1").unwrap();
+    for expected in ["<insufficient privilege>", "secret"] {
+        let shown = wait_for("a hot key", || {
+            (0..200).try_for_each(|_| root.query(&hit, &[&"secret"]).map(drop))?;
+            lines(&mut exporter, "SELECT value FROM weir_hot_keys").pop().context("there is none")
+        });
+        assert_eq!(shown.unwrap(), expected);
+        root.batch_execute("GRANT USAGE ON SCHEMA auth TO PUBLIC").unwrap();
+    }
 }
 
 #[tokio::test]

@@ -32,8 +32,8 @@ use super::editor::Editor;
 use super::outdated::outdated;
 use crate::ast::{self, bail};
 
-const BEGIN: &str = "weir_begin_restore";
-const FINISH: &str = "weir_finish_restore";
+pub(crate) const BEGIN: &str = "weir_begin_restore";
+pub(crate) const FINISH: &str = "weir_finish_restore";
 /// A sequence that exists from the first call to the second. It starts at the current run's number.
 /// Underscores are added to the name for as long as the backup has an object of that name.
 pub const MARKER: &str = "weir_unfinished_restore";
