@@ -130,7 +130,7 @@ impl Table {
         let rows = client.query(&format!("SELECT FROM {target} LIMIT 1"), &[]).await?;
         ensure!(
             rows.is_empty(),
-            "{target} has rows. Make an empty table, as by CREATE TABLE restored (LIKE {target} INCLUDING GENERATED), and say --into restored"
+            "{target} has rows. Make an empty table, as by CREATE TABLE restored (LIKE {target} INCLUDING DEFAULTS INCLUDING GENERATED), and say --into restored"
         );
         let copy = format!("COPY {target} {} FROM STDIN (weir_compact)", self.columns);
         let mut sink = pin!(client.copy_in(&copy).await?);

@@ -92,3 +92,27 @@ fn a_table_that_no_longer_generates_a_column_is_not_restored_without_it() -> Res
     assert_eq!(value(client, "TABLE lines"), "4");
     Ok(())
 }
+
+#[test]
+fn the_recipe_for_one_table_brings_a_deleted_row_back_whole() -> Result<()> {
+    let (source, dir) = (cluster(1)?, tempfile::tempdir()?);
+    let (client, workers) = (&mut source.workers[0].connect()?, &addresses(&source));
+    let stories = "CREATE TABLE stories (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+        size int GENERATED ALWAYS AS (2 * id) STORED); INSERT INTO stories VALUES (DEFAULT), (DEFAULT)";
+    run_all(client, &[stories]);
+    succeeds(weir("backup", dir.path(), workers).output());
+    run_all(
+        client,
+        &["ALTER TABLE stories ADD title text DEFAULT 'new'", "DELETE FROM stories WHERE id = 1"],
+    );
+    let manual = include_str!("../../../../docs/operations.md");
+    let recipe = manual.split_once("### Restoring one table").context("there is no recipe")?.1;
+    let mut statements = recipe.split("psql -c '").skip(1).filter_map(|it| it.split('\'').next());
+    client.batch_execute(statements.next().context("it makes no table")?)?;
+    let into = ["--table", "stories", "--into", "stories_monday"];
+    succeeds(weir("restore", dir.path(), workers).args(into).output());
+    client.batch_execute(statements.next().context("it inserts nothing")?)?;
+    let rows = "SELECT string_agg(stories::text, '' ORDER BY id) FROM stories";
+    assert_eq!(value(client, rows), "(1,2,new)(2,4,new)");
+    Ok(())
+}
