@@ -142,7 +142,7 @@ impl Checker {
             batch.with_locks(|locks, log| locks.tick(position, wall_clock_micros, log));
         let verdicts =
             envelopes.into_iter().map(|envelope| batch.judge(envelope.borrow())).collect();
-        batch.with_locks(|locks, log| locks.settle(log));
+        batch.with_locks(|locks, log| locks.work(log));
         let Batch { mut entry, changes, hints, span, refused, .. } = batch;
         (entry.changes, entry.hints) = (changes.into_iter().collect(), hints.into());
         self.writes.close(position, &entry.changes, history.max_row_bytes());

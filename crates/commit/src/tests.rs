@@ -1,5 +1,6 @@
 //! The conflict check, against a log that is only a list.
 
+mod crowds;
 mod lapses;
 mod locks;
 mod presence;

@@ -7,7 +7,7 @@ use weir_format::Version;
 use weir_net::Address;
 use weir_plan::{Catalog, KeyLock, LockStrength, Read};
 use weir_planted::Bug;
-use weir_types::{Change, PackedRow, Position};
+use weir_types::{Change, PackedRow, Position, TableId};
 
 use super::{Batch, Checker};
 use crate::History;
@@ -22,9 +22,37 @@ const MAX_NAMED_LOCKS: usize = 16;
 const TOKENS_PER_LOCK: usize = 8;
 
 impl Checker {
-    /// Does what a worker asks about locks.
+    /// Begins to do what a worker asks about locks. A call with operations may be answered once there are
+    /// [no calls left](Self::has_lock_calls), and any other at once.
     pub fn receive(&mut self, history: &History, call: LockCall) {
-        self.batch(history, 0).with_locks(|locks, log| locks.receive(call, log));
+        let has_operations = !call.operations.is_empty();
+        self.batch(history, 0).with_locks(|locks, log| {
+            locks.receive(call, log);
+            if has_operations {
+                locks.work(log);
+            }
+        });
+    }
+
+    /// Whether a call has yet to have its full effect.
+    pub fn has_lock_calls(&self) -> bool {
+        self.locks.has_calls()
+    }
+
+    /// Whether [`work_on_locks`](Self::work_on_locks) has anything to do.
+    pub fn has_lock_work(&self) -> bool {
+        self.locks.has_work()
+    }
+
+    /// Goes on reclaiming, granting and releasing locks, for a few milliseconds at most.
+    pub fn work_on_locks(&mut self, history: &History) {
+        self.batch(history, 0).with_locks(|locks, log| locks.work(log));
+    }
+
+    /// All the work that locks have taken.
+    #[cfg(test)]
+    pub(crate) fn lock_work_done(&self) -> u64 {
+        self.locks.work_done()
     }
 
     /// What to tell the `worker` with this `lease` now.
@@ -60,7 +88,10 @@ impl Checker {
 
     /// Takes up the requests for locks that were waiting for what `history` now has.
     pub fn resume_locks(&mut self, history: &History) {
-        self.batch(history, 0).with_locks(|locks, log| locks.resume(log));
+        self.batch(history, 0).with_locks(|locks, log| {
+            locks.resume(log);
+            locks.work(log);
+        });
     }
 
     fn committed(&self, history: &History) -> Stamp {
@@ -102,9 +133,12 @@ impl LogView for Batch<'_> {
         }
     }
 
-    /// In format 2 the next leader may be of release 0.3, which would grant locks and note nothing.
-    fn takes_notes(&self) -> bool {
-        self.checker.state.format >= Version(3)
+    fn table_of(&self, read: &Read) -> Option<TableId> {
+        read.table(&self.checker.state.catalog)
+    }
+
+    fn format(&self) -> Version {
+        self.checker.state.format
     }
 
     fn capacity(&self) -> usize {
@@ -135,6 +169,10 @@ impl Batch<'_> {
         let Checker { locks, state, .. } = &*self.checker;
         if commit_request.weak_locks.as_ref().is_some_and(|weak| state.have_lapsed(weak)) {
             return Err(Refusal::lost_locks());
+        }
+        // It would release only the locks that are back by now.
+        if commit_request.holder.is_some_and(|it| locks.is_reclaiming(it.owner)) {
+            return Err(Refusal::Deferred);
         }
         let unless_reclaimed =
             |lost| if locks.holders.is_any_absent() { Refusal::Deferred } else { lost };
@@ -258,7 +296,7 @@ impl Batch<'_> {
     pub(super) fn release_locks(&mut self, commit_request: &CommitRequest) {
         let ends = commit_request.holder.is_some_and(|holder| holder.ends);
         if let Some(owner) = self.owner_of(commit_request).filter(|_| ends) {
-            self.checker.locks.commit(owner);
+            self.checker.locks.table.commit(owner);
         }
     }
 }

@@ -11,7 +11,7 @@ use weir_cluster::Placement;
 use weir_net::Address;
 use weir_types::{Position, TableId};
 
-use super::{Lock, Resource};
+use super::{Lock, Purpose, Resource};
 
 /// The notes are restated this often, without the areas that have gone unused since the last time.
 const RESTATEMENT_MICROS: i64 = 1_000_000;
@@ -32,6 +32,11 @@ impl Area {
             Resource::Advisory(..) => Some(Area::Advisory),
             Resource::Catalog => None,
         }
+    }
+
+    /// The purpose and the area of `lock`, if that could be reclaimed.
+    pub fn with_purpose(lock: &Lock) -> Option<(Purpose, Area)> {
+        Some((lock.purpose, Area::of(lock).filter(|_| !lock.purpose.is_brief())?))
     }
 }
 

@@ -1,7 +1,5 @@
 //! What can be locked, and which locks conflict.
 
-use std::ops::RangeInclusive;
-
 use serde::{Deserialize, Serialize};
 use weir_plan::{Index, KeyLock, LockStrength, NamespaceId};
 use weir_types::{Key, TableId};
@@ -51,15 +49,6 @@ impl Resource {
             _ => None,
         }
     }
-
-    /// This, and all that it is a part of or has as parts.
-    pub(super) fn overlapping(self) -> impl Iterator<Item = RangeInclusive<Resource>> {
-        let last = match self {
-            Resource::Rows(table, None) => Resource::Rows(table, Some(Token::MAX)),
-            _ => self,
-        };
-        [self..=last].into_iter().chain(self.parent().map(|table| table..=table))
-    }
 }
 
 /// Why a lock is held, which decides how long it lasts and whom it stops.
@@ -79,6 +68,9 @@ pub enum Purpose {
 }
 
 impl Purpose {
+    /// All of them, in order.
+    pub const ALL: [Purpose; 4] = [Self::Transaction, Self::Session, Self::Write, Self::Read];
+
     /// Whether it only helps a statement through. Such a lock has a term, and no commit relies on it.
     pub fn is_brief(self) -> bool {
         matches!(self, Purpose::Write | Purpose::Read)

@@ -11,10 +11,12 @@ use weir_net::Address;
 use weir_plan::Read;
 use weir_types::Position;
 
-use super::{Lock, Purpose};
+use super::Lock;
 
 /// No lock is given away until its worker has been silent for this long. A new leader counts from its own start.
 pub const LEASE: Duration = Duration::from_secs(10);
+/// About what a lock takes at the leader.
+pub const LOCK_BYTES: usize = 192;
 
 /// A worker's call. One with no operations waits a little for outcomes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +33,9 @@ pub struct LockCall {
     pub operations: Vec<Operation>,
     /// How many outcomes of the lease the worker has had.
     pub received: u64,
+    /// Whether claims of the lease are yet to be sent, or to be answered, besides those of a call that `opens` it.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub is_reclaiming: bool,
 }
 
 /// The leader's reply.
@@ -64,6 +69,31 @@ pub struct Operation {
     pub action: Action,
 }
 
+impl Operation {
+    /// About how many locks' worth of memory and work it takes.
+    pub fn weight(&self) -> usize {
+        1 + match &self.action {
+            Action::Ask(_, Request::Acquire(Acquire { locks, reads, .. })) => {
+                locks.len() + reads.iter().map(weight_of_read).sum::<usize>()
+            }
+            Action::Reclaim(_, locks) => locks.len(),
+            Action::Ask(..) | Action::Release(_) => 0,
+        }
+    }
+}
+
+/// Likewise.
+pub(super) fn weight_of_read(read: &Read) -> usize {
+    let key_bytes = match read {
+        Read::Key(_, key) | Read::Presence(_, key) => key.heap_size(),
+        Read::Range(_, key, range) => {
+            key.heap_size() + range.start.heap_size() + range.end.heap_size()
+        }
+        Read::Table(_) | Read::Schema(_) => 0,
+    };
+    1 + key_bytes / LOCK_BYTES
+}
+
 /// What an owner can do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Action {
@@ -72,7 +102,7 @@ pub enum Action {
     /// Gives up locks.
     Release(Release),
     /// Asks a new leader for the locks that an earlier one confirmed as of a stamp. If that fails, they are
-    /// [lost](Outcome::Lost).
+    /// [lost](Outcome::Lost). From format 5 on, they may come in several parts, and in [several calls](LockCall::is_reclaiming).
     Reclaim(Stamp, Vec<Held>),
 }
 
@@ -85,6 +115,8 @@ pub enum Request {
     List,
     /// The waits-for graph.
     Waits,
+    /// Those for whom the session with this pid waits. It needs format 5.
+    WaitsOf(i32),
 }
 
 /// A request for locks, which are taken in order.
@@ -98,7 +130,7 @@ pub struct Acquire {
     pub snapshot: Position,
     /// What it read there. The grant says whether any of this has changed.
     pub reads: Vec<Read>,
-    /// How long the locks last, if they are [brief](Purpose::is_brief).
+    /// How long the locks last, if they are [brief](super::Purpose::is_brief).
     pub term: Duration,
 }
 
@@ -154,19 +186,6 @@ impl Release {
     pub fn withdraws(self, serial: u64) -> bool {
         [Release::All, Release::Request(serial)].contains(&self)
     }
-
-    /// Whether `held` is among them.
-    pub fn covers(self, held: &Held) -> bool {
-        let purpose = held.lock.purpose;
-        match self {
-            Release::Request(serial) => held.serial == serial,
-            Release::After(serial) => held.serial > serial && purpose == Purpose::Transaction,
-            Release::Lock(lock) => held.lock == lock,
-            Release::Brief => purpose.is_brief(),
-            Release::Committed => purpose != Purpose::Session,
-            Release::All => true,
-        }
-    }
 }
 
 /// How a request ended.
@@ -184,7 +203,8 @@ pub enum Outcome {
     Lost,
     /// The answer to [`Request::List`].
     Listed(Vec<LockStatus>),
-    /// The answer to [`Request::Waits`]: the pid of each that waits, with that of one for whom it does.
+    /// The answer to [`Request::Waits`]: the pid of each that waits, with that of one for whom it does. A negative
+    /// number stands for a [group](super::Node::Group). The answer to [`Request::WaitsOf`] has none.
     Waits(Vec<(i32, i32)>),
 }
 

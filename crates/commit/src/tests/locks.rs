@@ -71,7 +71,16 @@ impl Script {
         let Client { sent, received, .. } = *client;
         client.sent += operations.len() as u64;
         let opens = sent == 0 && !operations.is_empty();
-        let call = LockCall { worker: worker.clone(), lease, opens, sent, operations, received };
+        let is_reclaiming = false;
+        let call = LockCall {
+            worker: worker.clone(),
+            lease,
+            opens,
+            sent,
+            operations,
+            received,
+            is_reclaiming,
+        };
         // Every call arrives twice.
         for call in [call.clone(), call] {
             self.log.checker.receive(&self.log.history, call);

@@ -27,6 +27,7 @@ impl Log {
             sent: 0,
             operations: vec![Operation { owner, transaction: 0, action }],
             received: 0,
+            is_reclaiming: false,
         };
         self.write(vec![]);
         self.checker.receive(&self.history, call);

@@ -33,7 +33,9 @@ impl Shared {
         let (lease, mut leader) = (&self.locks, None);
         let wake = if is_poll { &lease.to_poll } else { &lease.to_send };
         loop {
-            let Some(call) = lease.next_call((self.endpoint.address(), self.origin), is_poll)
+            let format = self.window.head().state.format;
+            let Some(call) =
+                lease.next_call((self.endpoint.address(), self.origin), is_poll, format)
             else {
                 wake.notified().await;
                 continue;

@@ -1,9 +1,12 @@
 //! A worker's side of the [lock protocol](weir_commit::locks): what it holds, and what it has yet to send.
 //!
-//! When the leader does not know its lease, the worker opens another. That one's first call reclaims all the
-//! locks, and repeats the requests that have had no outcome.
+//! When the leader does not know its lease, the worker opens another. That one begins by reclaiming all the
+//! locks, and then repeats the requests that have had no outcome. No call carries more than a few thousand locks or one request.
 
-use std::collections::BTreeMap;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,15 +15,21 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::Instant;
 use weir_cluster::{CommitRequestId, LockOwner, Stamp};
 use weir_commit::locks::{
-    Action, Held, LEASE, LockCall, LockReply, OnConflict, Operation, Outcome, Release, Renewal,
-    Request,
+    Action, Held, HeldLocks, LEASE, Lock, LockCall, LockReply, OnConflict, Operation, Outcome,
+    Release, Renewal, Request,
 };
+use weir_format::Version;
 use weir_net::Address;
 use weir_planted::Bug;
+use weir_types::{HashMap, Position};
 
 /// A worker that has not had its lease confirmed for this long gives its locks up, before the leader gives them away.
 /// A tenth of a lease is for a leader that has been replaced and does not know it, and a tenth for the clocks.
 const PATIENCE: Duration = Duration::from_secs(LEASE.as_secs() * 8 / 10);
+
+/// The most [weight](Operation::weight) of a call that has several operations, and the most locks of one claim.
+const MAX_CALL_WEIGHT: usize = 16 << 10;
+const MAX_CLAIMED: usize = 4000;
 
 /// Is called when an owner's locks have been lost. It must not use the lease.
 pub type OnLoss = Arc<dyn Fn() + Send + Sync>;
@@ -42,12 +51,18 @@ struct State {
     number: u64,
     /// Where the leader opened this one, once it has said so.
     opened: Option<Stamp>,
-    /// As of which the leader last confirmed the locks.
+    /// The latest of the leader's replies.
     stamp: Stamp,
+    /// The latest that has confirmed all the locks. One that came while some were yet to be reclaimed has not.
+    confirmed: Stamp,
+    /// How many operations of this lease are claims. They come first.
+    claims: u64,
+    /// Whether the cluster's format lets them be cut up, and spread over calls.
+    claims_in_parts: bool,
     /// Since when it has been waiting for a confirmation.
     unconfirmed: Option<Instant>,
     /// The operations that are not acknowledged, and how many of this lease came before them.
-    outgoing: Vec<Operation>,
+    outgoing: VecDeque<Operation>,
     sent: u64,
     received: u64,
     /// How many operations there have been, over all leases.
@@ -57,9 +72,21 @@ struct State {
 
 struct Holdings {
     transaction: u64,
-    held: Vec<Held>,
-    pending: Option<(u64, Request, oneshot::Sender<Outcome>)>,
+    /// Each with its [`Held::since`].
+    held: HeldLocks<Option<Position>>,
+    /// The request that took each of those.
+    serials: HashMap<Lock, u64>,
+    pending: Option<Pending>,
     on_loss: OnLoss,
+}
+
+/// A request that has had no outcome.
+struct Pending {
+    serial: u64,
+    request: Request,
+    sender: oneshot::Sender<Outcome>,
+    /// How many operations came before it, over all leases.
+    place: u64,
 }
 
 impl LockLease {
@@ -72,10 +99,13 @@ impl LockLease {
     ) -> oneshot::Receiver<Outcome> {
         let ((sender, outcome), copy) = (oneshot::channel(), request.clone());
         let mut state = self.state.lock();
-        let new =
-            || Holdings { transaction, held: vec![], pending: None, on_loss: on_loss.clone() };
+        let new = || {
+            let (held, serials, pending) = Default::default();
+            Holdings { transaction, held, serials, pending, on_loss: on_loss.clone() }
+        };
+        let pending = Pending { serial, request: copy, sender, place: state.queued };
         let holdings = state.owners.entry(owner).or_insert_with(new);
-        (holdings.transaction, holdings.pending) = (transaction, Some((serial, copy, sender)));
+        (holdings.transaction, holdings.pending) = (transaction, Some(pending));
         state.push(Operation { owner, transaction, action: Action::Ask(serial, request) });
         self.to_send.notify_one();
         outcome
@@ -99,7 +129,7 @@ impl LockLease {
     pub fn committed(&self, (owner, transaction): (LockOwner, u64), number: u64) {
         let mut state = self.state.lock();
         // Otherwise they may have been reclaimed after the commit.
-        if state.number == number && state.opened.is_some() {
+        if state.number == number && state.opened.is_some() && !state.is_reclaiming() {
             state.forget(owner, transaction, Release::Committed);
         }
         drop(state);
@@ -130,11 +160,17 @@ impl LockLease {
     }
 
     pub(super) fn has_any(&self) -> bool {
-        !self.state.lock().owners.is_empty()
+        let state = self.state.lock();
+        !state.owners.is_empty() || state.is_reclaiming()
     }
 
     /// As of which the leader last confirmed the locks.
-    pub fn stamp(&self) -> Stamp {
+    pub fn confirmed(&self) -> Stamp {
+        self.state.lock().confirmed
+    }
+
+    /// That of the leader's latest reply.
+    pub(super) fn stamp(&self) -> Stamp {
         self.state.lock().stamp
     }
 
@@ -159,22 +195,34 @@ impl LockLease {
         &self,
         (worker, origin): (&Address, u64),
         is_poll: bool,
+        format: Version,
     ) -> Option<LockCall> {
         self.expire();
         let mut state = self.state.lock();
+        state.claims_in_parts |= format >= Version(5);
         if state.owners.is_empty() && state.outgoing.is_empty() {
             state.unconfirmed = None;
         }
-        let can_poll = state.opened.is_some() && !state.owners.is_empty();
+        let can_poll = state.opened.is_some() && !state.is_reclaiming() && !state.owners.is_empty();
         (if is_poll { can_poll } else { !state.outgoing.is_empty() }).then_some(())?;
         state.unconfirmed.get_or_insert_with(Instant::now);
+        let (opens, mut count) = (state.opened.is_none(), if is_poll { 0 } else { state.batch() });
+        // An older leader takes any call after the first for the end of the claims.
+        if opens && !state.claims_in_parts {
+            count = count.max(state.claims as usize);
+        }
         Some(LockCall {
             worker: worker.clone(),
             lease: CommitRequestId { origin, sequence: state.number },
-            opens: state.opened.is_none(),
+            opens,
             sent: state.sent,
-            operations: if is_poll { Vec::new() } else { state.outgoing.clone() },
+            operations: state.outgoing.range(..count).cloned().collect(),
             received: state.received,
+            is_reclaiming: if opens {
+                (count as u64) < state.claims
+            } else {
+                state.is_reclaiming()
+            },
         })
     }
 
@@ -196,6 +244,9 @@ impl LockLease {
                 state.unconfirmed = state.unconfirmed.max(Some(began));
                 (state.opened, state.stamp) = (Some(renewal.opened), state.stamp.max(reply.stamp));
                 state.renew(sent, renewal);
+                if !state.is_reclaiming() {
+                    state.confirmed = state.confirmed.max(reply.stamp);
+                }
                 self.to_poll.notify_one();
             }
             _ => state.reopen(),
@@ -216,19 +267,36 @@ impl LockLease {
 impl State {
     fn push(&mut self, operation: Operation) {
         self.queued += 1;
-        self.outgoing.push(operation);
+        self.outgoing.push_back(operation);
+    }
+
+    fn is_reclaiming(&self) -> bool {
+        self.sent < self.claims
+    }
+
+    /// How many of the outgoing operations go in one call.
+    fn batch(&self) -> usize {
+        let mut weight = 0;
+        let fitting = self.outgoing.iter().take_while(|operation| {
+            weight += operation.weight();
+            weight <= MAX_CALL_WEIGHT
+        });
+        fitting.count().max(1)
     }
 
     /// Says whether there was anything to forget.
     fn forget(&mut self, owner: LockOwner, transaction: u64, which: Release) -> bool {
         let Some(holdings) = self.owners.get_mut(&owner) else { return false };
         holdings.transaction = transaction;
-        let had_request = holdings.pending.take_if(|pending| which.withdraws(pending.0)).is_some();
-        let released = holdings.held.extract_if(.., |held| which.covers(held)).count();
+        let had_request =
+            holdings.pending.take_if(|pending| which.withdraws(pending.serial)).is_some();
+        let released = holdings.held.take(which, |lock| holdings.serials.get(&lock).copied());
         if holdings.held.is_empty() && holdings.pending.is_none() {
             self.owners.remove(&owner);
+        } else {
+            released.iter().for_each(|(lock, ..)| _ = holdings.serials.remove(&lock));
         }
-        had_request || released > 0
+        had_request || !released.is_empty()
     }
 
     fn renew(&mut self, sent: u64, Renewal { first, outcomes, .. }: Renewal) {
@@ -248,19 +316,21 @@ impl State {
     fn deliver(&mut self, owner: LockOwner, serial: u64, outcome: Outcome) {
         let Some(holdings) = self.owners.get_mut(&owner) else { return };
         // If it has been withdrawn, the release of its locks is on its way.
-        let Some((_, request, sender)) = holdings.pending.take_if(|it| it.0 == serial) else {
+        let Some(Pending { request, sender, .. }) =
+            holdings.pending.take_if(|it| it.serial == serial)
+        else {
             return;
         };
         if let (Request::Acquire(request), Outcome::Granted(grant)) = (request, &outcome) {
             let since = grant.changed.unwrap_or(request.snapshot);
             let since = (!request.reads.is_empty()).then_some(since);
-            let held = |&lock| Held { lock, serial, since };
+            let hold = |&lock| holdings.hold(Held { lock, serial, since });
             match request.on_conflict {
                 OnConflict::Skip { width, .. } => {
                     let taken = grant.taken.iter().map(|at| &request.locks[at * width..][..width]);
-                    holdings.held.extend(taken.flatten().map(held));
+                    taken.flatten().for_each(hold);
                 }
-                _ => holdings.held.extend(request.locks.iter().map(held)),
+                _ => request.locks.iter().for_each(hold),
             }
         }
         if holdings.held.is_empty() {
@@ -275,7 +345,7 @@ impl State {
             return;
         };
         on_loss();
-        if let Some((.., sender)) = pending {
+        if let Some(Pending { sender, .. }) = pending {
             let _ = sender.send(Outcome::Lost);
             self.push(Operation { owner, transaction, action: Action::Release(Release::All) });
         }
@@ -283,7 +353,7 @@ impl State {
 
     fn give_up(&mut self) {
         for holdings in std::mem::take(&mut self.owners).into_values() {
-            if holdings.held.iter().any(|held| !held.lock.purpose.is_brief()) {
+            if holdings.held.has_lasting() {
                 (holdings.on_loss)();
             }
         }
@@ -293,17 +363,37 @@ impl State {
 
     /// Begins another lease.
     fn reopen(&mut self) {
+        // An older leader could refuse one part of an owner's claim, and let it commit with the others.
+        let most_claimed = if self.claims_in_parts { MAX_CLAIMED } else { usize::MAX };
         (self.number, self.opened) = (self.number + 1, None);
         (self.outgoing, self.sent, self.received) = Default::default();
-        let mut operations = Vec::new();
-        for (&owner, Holdings { transaction, held, pending, .. }) in &mut self.owners {
-            held.retain(|held| !held.lock.purpose.is_brief());
-            let claim = (!held.is_empty()).then(|| Action::Reclaim(self.stamp, held.clone()));
-            let ask = pending.as_ref().map(|(serial, it, _)| Action::Ask(*serial, it.clone()));
+        let (mut claims, mut asks) = (Vec::new(), BTreeMap::new());
+        for (&owner, Holdings { transaction, held, serials, pending, .. }) in &mut self.owners {
+            held.take_for(|it| it.is_brief())
+                .iter()
+                .for_each(|(lock, ..)| _ = serials.remove(&lock));
             let operation = |action| Operation { owner, transaction: *transaction, action };
-            operations.extend(claim.into_iter().chain(ask).map(operation));
+            let mut locks = held.iter().map(|(lock, serial, &since)| Held { lock, serial, since });
+            while let part = Vec::from_iter(locks.by_ref().take(most_claimed))
+                && !part.is_empty()
+            {
+                claims.push(operation(Action::Reclaim(self.confirmed, part)));
+            }
+            if let Some(Pending { serial, request, place, .. }) = pending {
+                asks.insert(*place, operation(Action::Ask(*serial, request.clone())));
+            }
         }
         self.owners.retain(|_, it| !it.held.is_empty() || it.pending.is_some());
-        operations.into_iter().for_each(|operation| self.push(operation));
+        self.claims = claims.len() as u64;
+        claims.into_iter().chain(asks.into_values()).for_each(|operation| self.push(operation));
+    }
+}
+
+impl Holdings {
+    /// A lock that is granted again stays that of its first request, as at the leader.
+    fn hold(&mut self, Held { lock, serial, since }: Held) {
+        if *self.serials.entry(lock).or_insert(serial) == serial {
+            self.held.insert(lock, serial, since);
+        }
     }
 }

@@ -5,12 +5,15 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use crate::protocol::{BATCH_BYTES, Envelope, Submit};
+use weir_commit::locks::{LOCK_BYTES, Operation};
+
+use crate::protocol::{BATCH_BYTES, CallLocks, Envelope, Submit};
 
 /// About what a commit request takes in a queue, besides its encoding.
 const TICKET_BYTES: usize = 256;
 /// Commands may be what cures an overload, so requests with some have this many times the room.
 const ROOM_FOR_COMMANDS: usize = 2;
+const SMALL_LOCK_CALL_BYTES: usize = 256 * LOCK_BYTES;
 
 pub struct Intake {
     limit_bytes: usize,
@@ -30,6 +33,19 @@ impl Intake {
         let bytes = envelopes.iter().map(size).sum();
         let has_commands = envelopes.iter().any(|envelope| envelope.has_commands);
         let limit = self.limit_bytes * if has_commands { ROOM_FOR_COMMANDS } else { 1 };
+        self.enter(bytes, limit)
+    }
+
+    /// Likewise for a call about locks. A small one always gets in, since it may renew a lease or release locks.
+    pub fn admit_locks(&self, CallLocks(call): &CallLocks) -> Option<Stay<'_>> {
+        let bytes = call.operations.iter().map(Operation::weight).sum::<usize>() * LOCK_BYTES;
+        self.enter(
+            bytes,
+            if bytes <= SMALL_LOCK_CALL_BYTES { usize::MAX } else { self.limit_bytes },
+        )
+    }
+
+    fn enter(&self, bytes: usize, limit: usize) -> Option<Stay<'_>> {
         let join = |waiting| (waiting < limit).then_some(waiting + bytes);
         self.waiting_bytes.fetch_update(Relaxed, Relaxed, join).ok().map(|_| Stay(self, bytes))
     }

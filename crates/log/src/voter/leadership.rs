@@ -41,8 +41,10 @@ const CLOCK_INTERVAL: Duration = Duration::from_millis(250);
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const QUEUED_COMMIT_REQUESTS: usize = 16_384;
-/// A worker has two under way at most.
+/// A worker has one poll and one other call under way, besides those that it has given up on.
 const QUEUED_LOCK_CALLS: usize = 2048;
+/// The calls in that queue are about a tenth of a second's work at most, so that a small one is answered in time behind them.
+const MAX_LOCK_CALL_BYTES: usize = 16 << 20;
 
 /// A leader with no proof this recent has lost its majority.
 const IN_TOUCH: Duration = Duration::from_secs(1);
@@ -84,6 +86,7 @@ pub struct Leadership {
     commands: mpsc::Sender<Ticket>,
     writes: mpsc::Sender<Ticket>,
     locks: mpsc::Sender<LockTicket>,
+    polls: mpsc::Sender<LockTicket>,
     proofs: Proofs,
     expiries: Mutex<Expiries>,
     clock: watch::Sender<ClusterClock>,
@@ -100,6 +103,7 @@ pub struct Leadership {
     pub admission: Mutex<Admission>,
     pub blocks: Blocks,
     intake: Intake,
+    lock_intake: Intake,
     max_unwritten_bytes: u64,
     /// The count of this voter's bytes at which most disks have only their reserve left.
     last_byte: AtomicU64,
@@ -111,6 +115,7 @@ impl Leadership {
         let (commands, queued_commands) = mpsc::channel(QUEUED_COMMIT_REQUESTS);
         let (writes, queued_writes) = mpsc::channel(QUEUED_COMMIT_REQUESTS);
         let (locks, queued_locks) = mpsc::channel(QUEUED_LOCK_CALLS);
+        let (polls, queued_polls) = mpsc::channel(QUEUED_LOCK_CALLS);
         let voters = member.ledger.applied().voters.seats().len();
         let room = member.storage.room().unwrap_or(u64::MAX);
         let last_byte = member.storage.bytes_queued().0.saturating_add(room).into();
@@ -124,6 +129,7 @@ impl Leadership {
             commands,
             writes,
             locks,
+            polls,
             elected: Instant::now(),
             controller: Mutex::new(Controller::new(Duration::ZERO)),
             policy: Mutex::default(),
@@ -134,13 +140,19 @@ impl Leadership {
             admission: Mutex::default(),
             blocks: Blocks::default(),
             intake: Intake::new(intake_bytes),
+            lock_intake: Intake::new(intake_bytes.min(MAX_LOCK_CALL_BYTES)),
             max_unwritten_bytes: intake_bytes as u64,
             last_byte,
             is_waiting_for_room: AtomicBool::new(false),
         };
         (
             leadership,
-            Queues { commands: queued_commands, writes: queued_writes, locks: queued_locks },
+            Queues {
+                commands: queued_commands,
+                writes: queued_writes,
+                locks: queued_locks,
+                polls: queued_polls,
+            },
         )
     }
 
@@ -270,12 +282,14 @@ impl Leadership {
     }
 
     pub async fn call_locks(&self, request: CallLocks) -> Option<LockReply> {
+        let _stay = self.lock_intake.admit_locks(&request)?;
         // Its answer renews a lease, which a successor may already be counting down.
         if !self.proofs.any_within(weir_commit::locks::LEASE / 10) {
             timeout(HOLD, self.proofs.begun_later(false)).await.ok()?;
         }
         let (patience, (reply, replied)) = (request.timeout(), oneshot::channel());
-        self.locks.try_send(LockTicket { call: request.0, reply }).ok()?;
+        let queue = if request.0.operations.is_empty() { &self.polls } else { &self.locks };
+        queue.try_send(LockTicket { call: request.0, reply }).ok()?;
         timeout(patience, replied).await.ok()?.ok()
     }
 

@@ -1,4 +1,4 @@
-//! The workers' calls about locks, at the leader. One that brings operations is answered at once. One that only
+//! The workers' calls about locks, at the leader. One that brings operations is answered once those are done. One that only
 //! polls is held until its worker has an outcome to fetch, or is due to have its lease confirmed.
 
 use std::collections::BTreeMap;
@@ -18,9 +18,13 @@ pub struct LockTicket {
     pub reply: oneshot::Sender<LockReply>,
 }
 
-/// At most one for each worker.
 #[derive(Default)]
-pub struct LockPolls(BTreeMap<Address, Poll>);
+pub struct LockPolls {
+    /// The call that the checker is working through.
+    current: Option<(Address, Poll)>,
+    /// At most one for each worker.
+    held: BTreeMap<Address, Poll>,
+}
 
 struct Poll {
     lease: CommitRequestId,
@@ -29,29 +33,34 @@ struct Poll {
 }
 
 impl LockPolls {
+    /// If the call has operations, the checker must have no work on locks left.
     pub fn receive(&mut self, ticket: LockTicket, checker: &mut Checker, history: &History) {
         let LockTicket { call, reply } = ticket;
-        let (worker, lease) = (call.worker.clone(), call.lease);
-        let is_poll = call.operations.is_empty();
+        let poll = Poll { lease: call.lease, due: Instant::now() + LOCK_POLL_HOLD, reply };
+        let (worker, is_poll) = (call.worker.clone(), call.operations.is_empty());
         checker.receive(history, call);
-        let answer = checker.reply(history, &worker, lease);
-        let mut news = checker.take_lock_news();
-        news.remove(&worker);
-        if is_poll && answer.renewal.as_ref().is_some_and(|it| it.outcomes.is_empty()) {
-            self.0.insert(worker, Poll { lease, due: Instant::now() + LOCK_POLL_HOLD, reply });
-        } else {
-            let _ = reply.send(answer);
+        if !is_poll {
+            self.current = Some((worker, poll));
+            return;
         }
-        for (worker, poll) in news.iter().filter_map(|worker| self.0.remove_entry(worker)) {
-            let _ = poll.reply.send(checker.reply(history, &worker, poll.lease));
+        let answer = checker.reply(history, &worker, poll.lease);
+        if answer.renewal.as_ref().is_some_and(|it| it.outcomes.is_empty()) {
+            self.held.insert(worker, poll);
+        } else {
+            let _ = poll.reply.send(answer);
         }
     }
 
-    /// To be called after each proposal.
+    /// To be called whenever the checker may have worked on locks.
     pub fn answer(&mut self, checker: &mut Checker, history: &History) {
-        let (news, now) = (checker.take_lock_news(), Instant::now());
+        let (mut news, now) = (checker.take_lock_news(), Instant::now());
+        if let Some((worker, call)) = self.current.take_if(|_| !checker.has_lock_calls())
+            && call.reply.send(checker.reply(history, &worker, call.lease)).is_ok()
+        {
+            news.remove(&worker);
+        }
         let is_due = |worker: &Address, poll: &mut Poll| poll.due <= now || news.contains(worker);
-        for (worker, poll) in self.0.extract_if(.., is_due) {
+        for (worker, poll) in self.held.extract_if(.., is_due) {
             let _ = poll.reply.send(checker.reply(history, &worker, poll.lease));
         }
     }

@@ -27,6 +27,9 @@ const ENTRIES_IN_FLIGHT: usize = 8;
 /// Commands are counted apart. They cannot share an entry, so on a slow log a few migrations would fill every place.
 const COMMANDS_IN_FLIGHT: usize = 32;
 
+/// An entry of so many bytes takes about as long to check as a turn at the locks.
+const BYTES_PER_LOCK_TURN: usize = 16 << 10;
+
 /// While writes wait for the workers, this is how often to look whether they still must.
 const PACE_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -38,8 +41,9 @@ pub struct Queues {
     /// Each gets an entry to itself, and none waits for slow workers: it may be what cures them.
     pub commands: mpsc::Receiver<Ticket>,
     pub writes: mpsc::Receiver<Ticket>,
-    /// These are answered between entries, and wait for none.
+    /// Calls about locks, which are answered between entries. Those that only poll renew leases, and go before all else.
     pub locks: mpsc::Receiver<LockTicket>,
+    pub polls: mpsc::Receiver<LockTicket>,
 }
 
 pub struct Sequencer<'a> {
@@ -52,6 +56,8 @@ pub struct Sequencer<'a> {
     last_proposed: Instant,
     idling: Idling,
     polls: LockPolls,
+    /// How many turns the locks may have before the next entry.
+    lock_turns: usize,
 }
 
 impl<'a> Sequencer<'a> {
@@ -72,6 +78,7 @@ impl<'a> Sequencer<'a> {
             last_proposed: Instant::now(),
             idling: Idling::default(),
             polls: LockPolls::default(),
+            lock_turns: 0,
         })
     }
 
@@ -85,6 +92,7 @@ impl<'a> Sequencer<'a> {
         let mut held = Vec::new();
         let (mut next, mut last_paced) = (NextEntry::default(), Instant::now());
         loop {
+            self.serve_locks(queues).await;
             let policy = self.leadership.policy();
             let commands = self.are_commands.iter().filter(|&&it| it).count();
             let has_room = self.in_flight.len() - commands < ENTRIES_IN_FLIGHT;
@@ -98,12 +106,17 @@ impl<'a> Sequencer<'a> {
             let due = next.due(policy.interval, (self.last_proposed, self.in_flight.is_empty()));
             let idle = self.idling.interval(&self.leadership.disks(), policy.floor);
             let idle = if self.checker.lock().needs_entry() { policy.interval } else { idle };
+            let has_lock_work = self.checker.lock().has_lock_work();
             let tickets = tokio::select! {
                 biased;
                 Some(verdicts) = self.in_flight.next() => {
                     self.are_commands.pop_front();
                     next.expect(verdicts?, Instant::now());
                     self.resume_locks().await;
+                    continue;
+                }
+                ticket = queues.polls.recv() => {
+                    self.take_poll(ticket?).await;
                     continue;
                 }
                 ticket = queues.commands.recv(), if commands < COMMANDS_IN_FLIGHT => vec![ticket?],
@@ -127,14 +140,52 @@ impl<'a> Sequencer<'a> {
                     self.leadership.take_pace();
                     continue;
                 }
-                ticket = queues.locks.recv() => {
-                    let history = self.leadership.member.ledger.history().await;
-                    self.polls.receive(ticket?, &mut self.checker.lock(), &history);
+                () = std::future::ready(()), if has_lock_work => {
+                    self.work_on_locks(None).await;
+                    continue;
+                }
+                ticket = queues.locks.recv(), if !has_lock_work => {
+                    self.work_on_locks(Some(ticket?)).await;
                     continue;
                 }
             };
             self.propose(tickets, policy.floor).await?;
         }
+    }
+
+    /// Gives the locks their turns after an entry, so that a flood of commits cannot starve them.
+    async fn serve_locks(&mut self, queues: &mut Queues) {
+        let turns = std::mem::take(&mut self.lock_turns);
+        for _ in 0..turns + if turns > 0 { queues.locks.len() } else { 0 } {
+            let has_work = self.checker.lock().has_lock_work();
+            let ticket = if has_work { None } else { queues.locks.try_recv().ok() };
+            if !has_work && ticket.is_none() {
+                break;
+            }
+            while let Ok(poll) = queues.polls.try_recv() {
+                self.take_poll(poll).await;
+            }
+            self.work_on_locks(ticket).await;
+        }
+    }
+
+    async fn take_poll(&mut self, ticket: LockTicket) {
+        let history = self.leadership.member.ledger.history().await;
+        self.polls.receive(ticket, &mut self.checker.lock(), &history);
+    }
+
+    /// Takes one turn at the locks, for a new call or for earlier ones, and then lets Raft have the thread.
+    async fn work_on_locks(&mut self, ticket: Option<LockTicket>) {
+        {
+            let history = self.leadership.member.ledger.history().await;
+            let mut checker = self.checker.lock();
+            match ticket {
+                Some(ticket) => self.polls.receive(ticket, &mut checker, &history),
+                None => checker.work_on_locks(&history),
+            }
+            self.polls.answer(&mut checker, &history);
+        }
+        tokio::task::yield_now().await;
     }
 
     async fn resume_locks(&mut self) {
@@ -153,7 +204,8 @@ impl<'a> Sequencer<'a> {
         let (envelopes, senders): (Vec<_>, Vec<oneshot::Sender<Verdict>>) =
             tickets.into_iter().map(|ticket| (ticket.envelope, ticket.verdict)).unzip();
         self.are_commands.push_back(envelopes.iter().any(|envelope| envelope.has_commands));
-        let bytes = envelopes.iter().map(|envelope| envelope.commit_request.size()).sum();
+        let bytes: usize = envelopes.iter().map(|envelope| envelope.commit_request.size()).sum();
+        self.lock_turns = 1 + bytes / BYTES_PER_LOCK_TURN;
         let (checker, history) = (self.checker.clone(), member.ledger.history().await);
         let position = checker.lock().next_position();
         let now = self.leadership.begin_entry(position, &envelopes);

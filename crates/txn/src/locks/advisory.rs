@@ -134,7 +134,7 @@ impl StatementLocks {
             // committing, so the leader that granted it must not have been replaced.
             let latest = guard.run(gateway.stream().latest()).await?;
             let step = guard.run(gateway.reach(latest.max(grant.floor))).await?;
-            while gateway.stream().locks().stamp().term < step.stamp().term {
+            while gateway.stream().locks().confirmed().term < step.stamp().term {
                 let _ = locker.acquire(Acquire::default(), guard).await?;
             }
             locker.check_held()?;

@@ -32,6 +32,27 @@ fn locks_and_waits_outlive_an_election() {
 }
 
 #[test]
+fn so_do_more_locks_than_one_call_can_reclaim() {
+    let mut cluster = three_voters();
+    cluster.await_newest_format().unwrap();
+    let mut sessions = Sessions::on(&cluster, READ_COMMITTED);
+    sessions.play(
+        "a: BEGIN; INSERT INTO t SELECT g, 0 FROM generate_series(4, 20000) g
+         c: BEGIN; INSERT INTO child SELECT generate_series(1, 20000)",
+    );
+    let leader = cluster.leader().unwrap();
+    cluster.voters[leader].kill().unwrap();
+    sessions.play(
+        "b: INSERT INTO t VALUES (20000)  => waits
+         d: INSERT INTO child VALUES (1)  => waits
+         a: COMMIT                        => COMMIT
+         c: ROLLBACK
+         b: => 23505
+         d: => INSERT 0 1",
+    );
+}
+
+#[test]
 fn a_paused_worker_loses_its_locks_and_their_holders_commit_nothing() {
     let cluster = crate::cluster();
     let mut sessions = Sessions::on(&cluster, READ_COMMITTED);
