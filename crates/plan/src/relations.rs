@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// A way to lock a table, a view or a sequence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LockMode {
     /// Taken to read it.
     AccessShare,
@@ -49,6 +49,11 @@ impl LockMode {
 
     const fn bit(self) -> u8 {
         1 << self as u8
+    }
+
+    /// The modes that conflict with it.
+    pub fn rivals(self) -> impl Iterator<Item = LockMode> {
+        LockMode::ALL.into_iter().filter(move |it| self.conflicts() & it.bit() != 0)
     }
 
     /// The bits of the modes that conflict with it. The strongest is on the left.

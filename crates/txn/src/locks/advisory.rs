@@ -89,10 +89,10 @@ impl Locks for StatementLocks {
                 void()
             }
             LockFunction::BlockingPids => {
-                let waits = super::waits(self.gateway.stream()).await?.into_iter();
-                let waits = waits.chain(crate::relation_locks::waits(&self.gateway).await);
-                let own = waits.filter(|&(waiter, _)| [i64::from(waiter)] == arguments);
-                let pids = BTreeSet::from_iter(own.map(|(_, blocker)| i64::from(blocker)));
+                let pid = arguments[0] as i32;
+                let mut pids = super::blockers(self.gateway.stream(), pid).await?;
+                pids.extend(crate::relation_locks::blockers(&self.gateway, pid).await);
+                let pids = BTreeSet::from_iter(pids.into_iter().map(i64::from));
                 Vec::from_iter(pids.into_iter().map(Value::Int)).into()
             }
         })

@@ -6,7 +6,7 @@
 mod advisory;
 mod rows;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 pub use rows::{RowRequest, RowsLocked};
 use tokio::time::{Instant, timeout};
 use weir_cluster::{LockHolder, LockOwner};
+use weir_format::Version;
 use weir_log::locks::{
     Acquire, Grant, Lock, LockStatus, OnConflict, Outcome, Purpose, Release, Request, Resource,
 };
@@ -404,9 +405,31 @@ pub async fn list(gateway: &Gateway) -> Result<Vec<LockStatus>> {
     }
 }
 
-/// Who waits for those: the pid of each such session, with that of one which it waits for.
+/// Who waits for those: the pid of each such session, with that of one which it waits for. A negative number stands for a
+/// group, which has such edges to its members.
 pub async fn waits(stream: &Stream) -> Result<Vec<(i32, i32)>> {
-    match Locker::new(stream).ask(Request::Waits, None, &Guard::default()).await? {
+    ask_for_waits(stream, Request::Waits).await
+}
+
+/// The pids of those for whose row locks or advisory locks the session `pid` waits.
+async fn blockers(stream: &Stream, pid: i32) -> Result<Vec<i32>> {
+    let is_known = stream.head().state.format >= Version(5);
+    let request = if is_known { Request::WaitsOf(pid) } else { Request::Waits };
+    let mut edges = BTreeMap::<i32, Vec<i32>>::new();
+    for (from, to) in ask_for_waits(stream, request).await? {
+        edges.entry(from).or_default().push(to);
+    }
+    let (mut unvisited, mut blockers) = (Vec::from_iter((pid >= 0).then_some(pid)), Vec::new());
+    while let Some(from) = unvisited.pop() {
+        for to in edges.remove(&from).unwrap_or_default() {
+            if to < 0 { unvisited.push(to) } else { blockers.extend((to != pid).then_some(to)) }
+        }
+    }
+    Ok(blockers)
+}
+
+async fn ask_for_waits(stream: &Stream, request: Request) -> Result<Vec<(i32, i32)>> {
+    match Locker::new(stream).ask(request, None, &Guard::default()).await? {
         Outcome::Waits(edges) => Ok(edges),
         other => unreachable!("{other:?} is no list of waits"),
     }

@@ -8,15 +8,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::{Command, CommitRequest, CommitRequestId, LockRequest, StrongLocks, WorkerId};
+use weir_format::Version;
 use weir_log::{Refusal, Step};
 use weir_net::{Address, CallError};
 use weir_plan::{LockMode, Relations};
 use weir_types::{Error, Position, Result, SqlState};
 
+use super::deadlock::Remedy;
+use super::lines::{LineName, Seat};
 use super::rounds::Round;
-use super::table::{AwaitDrained, Awaited, ListHolders, holders};
+use super::table::{AwaitDrained, Awaited, ListHolders, Standing, holders};
 use super::{DEADLOCK_TIMEOUT, LEASE, RelationLocks, StrongHoldings, deadlock};
 use crate::follow::{self, harmless};
 
@@ -26,6 +29,9 @@ const REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 const LONG_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause before a worker that could not be reached is asked again.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// How long one that need not wait its turn lets each earlier request try first, and how long all of them.
+const HEAD_START: Duration = Duration::from_millis(20);
+const MAX_HEAD_START: Duration = Duration::from_millis(500);
 
 /// How long a transaction waits for strong locks before it fails with `55P03`.
 #[derive(Clone, Copy, PartialEq)]
@@ -66,6 +72,7 @@ impl RelationLocks {
                 patience,
                 silent_since,
                 spared: BTreeSet::new(),
+                seats: None,
             };
             let granted = Box::pin(drain.run()).await.map_err(harmless)?;
             table.set_strong(self.id, &granted);
@@ -73,24 +80,6 @@ impl RelationLocks {
         }
         self.strong.is_firm |= is_firm;
         Ok(())
-    }
-
-    /// Waits for the end of the transactions that are now in the way of `wanted`. It takes no lock, and holds nobody back.
-    pub async fn outlast_holders(&mut self, wanted: Relations) {
-        let (head, silent_since) = (self.gateway.stream().head(), BTreeMap::new());
-        let mut busy = Vec::from_iter(head.state.placement.workers.keys().copied());
-        let mut drain = Drain {
-            locks: self,
-            wanted,
-            is_explicit: false,
-            is_firm: false,
-            patience: Patience::Unlimited,
-            silent_since,
-            spared: BTreeSet::new(),
-        };
-        while !busy.is_empty() {
-            busy = drain.find_stragglers(&busy, head.position.next()).await;
-        }
     }
 
     /// The error of `NOWAIT` for the locks `wanted`.
@@ -103,13 +92,14 @@ impl RelationLocks {
 }
 
 /// The requests that came before that of `id`, and are waiting for locks in the way of `wanted`.
-pub(super) fn ahead_in_line<'a>(
+fn ahead_in_line<'a>(
     id: CommitRequestId,
     wanted: &'a Relations,
     locks: &'a StrongLocks,
 ) -> impl Iterator<Item = &'a LockRequest> {
-    let earlier = locks.all().iter().take_while(move |request| request.owner != id);
-    earlier.filter(|request| wanted.conflicts_with(&request.wanted))
+    let own = locks.place_of(id).unwrap_or(usize::MAX);
+    let earlier = locks.others_on(id, wanted).filter(move |(place, _)| *place < own);
+    earlier.map(|(_, request)| request).filter(|request| wanted.conflicts_with(&request.wanted))
 }
 
 /// The turn of a request that is sent in the commit request `id`. It leaves room for corrections before the next.
@@ -134,6 +124,8 @@ struct Drain<'a> {
     silent_since: BTreeMap<WorkerId, Instant>,
     /// See [`spare_own_waiters`](Self::spare_own_waiters).
     spared: BTreeSet<i32>,
+    /// Its seats in the log, once it may ask that.
+    seats: Option<Vec<Seat>>,
 }
 
 impl Drain<'_> {
@@ -159,6 +151,9 @@ impl Drain<'_> {
     async fn play(&mut self, mut round: Round) -> Result<Option<Round>> {
         match round {
             Round::Closed { length } => {
+                if self.seats.is_none() {
+                    self.seats = Some(self.take_seats().await?);
+                }
                 self.queue().await?;
                 let Some(closed) = self.post(&round).await? else { return Ok(Some(round)) };
                 let mut busy = Vec::new();
@@ -199,6 +194,38 @@ impl Drain<'_> {
         }
     }
 
+    /// Waits in this worker's [lines](super::lines).
+    async fn take_seats(&self) -> Result<Vec<Seat>> {
+        let RelationLocks { gateway, id, weak, only_copies, .. } = &*self.locks;
+        let (table, mut seats) = (gateway.lock_table(), Vec::new());
+        // A load passes some whom others wait for. And an older worker would not understand such a wait.
+        if self.patience != Patience::Unlimited
+            || *only_copies
+            || gateway.stream().head().state.format < Version(5)
+        {
+            return Ok(seats);
+        }
+        let is_awaited =
+            [weak, self.locks.strong()].iter().any(|it| self.wanted.conflicts_with(it));
+        for name in LineName::all_for(&self.wanted, is_awaited) {
+            let stand = async {
+                let standing = Standing { request: self.request(0), seated: Vec::new() };
+                let _waiting = table.wait(*id, Awaited::Seat(Box::new(standing)));
+                gateway.metrics().relation_lock_waits.inc();
+                deadlock::until_remedy(gateway, *id).await
+            };
+            tokio::select! {
+                biased;
+                seat = table.lines.sit(name, *id) => seats.push(seat),
+                remedy = stand => match remedy {
+                    Remedy::GiveWay => return Err(deadlock::detected()),
+                    Remedy::Overtake => break,
+                },
+            }
+        }
+        Ok(seats)
+    }
+
     /// Waits until no other transaction's strong locks are in the way.
     async fn queue(&mut self) -> Result<()> {
         let (id, wanted) = (self.locks.id, self.wanted.clone());
@@ -207,7 +234,7 @@ impl Drain<'_> {
         let is_free = |step: &Step| {
             let locks = &step.state.locks;
             let is_behind = is_in_line && ahead_in_line(id, &wanted, locks).next().is_some();
-            !is_behind && !locks.others(id).any(|request| request.excludes(&wanted))
+            !is_behind && !locks.others_on(id, &wanted).any(|(_, it)| it.excludes(&wanted))
         };
         if is_free(&self.locks.gateway.stream().head()) {
             return Ok(());
@@ -218,8 +245,21 @@ impl Drain<'_> {
             self.post(&Round::Open { stragglers: Vec::new(), next_length: Duration::ZERO }).await?;
             // The cluster takes the request away if this worker is marked down.
             let has_ended = |step: &Step| is_free(step) || step.state.locks.of(id).is_none();
-            let ended = follow::until(self.locks.gateway.stream(), has_ended);
-            if is_free(&*self.locks.wait(Awaited::Strong, ended).await?) {
+            let stream = self.locks.gateway.stream();
+            let turn = async {
+                loop {
+                    let step = follow::until(stream, has_ended).await?;
+                    // Those ahead of it get a head start, or all would ask at once, and all but one in vain.
+                    let ahead = ahead_in_line(id, &wanted, &step.state.locks).count() as u32;
+                    let taken = follow::until(stream, |step| !has_ended(step));
+                    if ahead == 0
+                        || timeout((HEAD_START * ahead).min(MAX_HEAD_START), taken).await.is_err()
+                    {
+                        return Ok(step);
+                    }
+                }
+            };
+            if is_free(&*self.locks.wait(Awaited::Strong, turn).await?) {
                 return Ok(());
             }
             sleep(RETRY_AFTER).await;
@@ -241,12 +281,17 @@ impl Drain<'_> {
     /// Their running statements are run again after its commit. It cannot pass a lock of an earlier statement.
     async fn spare_own_waiters(&mut self) -> Result<bool> {
         if self.locks.only_copies {
-            let mut edges = crate::locks::waits(self.locks.gateway.stream()).await?;
+            let mut waiters = BTreeMap::<i32, Vec<i32>>::new();
+            for (waiter, blocker) in crate::locks::waits(self.locks.gateway.stream()).await? {
+                waiters.entry(blocker).or_default().extend((waiter != 0).then_some(waiter));
+            }
             let mut blockers = vec![self.locks.pid];
             self.spared.clear();
             while let Some(blocker) = blockers.pop() {
-                let waiters = edges.extract_if(.., |edge| edge.1 == blocker).map(|edge| edge.0);
-                blockers.extend(waiters.filter(|&pid| pid != 0 && self.spared.insert(pid)));
+                let waiters = waiters.remove(&blocker).unwrap_or_default();
+                // A negative number stands for a group.
+                self.spared.extend(waiters.iter().filter(|&&pid| pid > 0));
+                blockers.extend(waiters);
             }
         }
         if self.spared.is_empty() {
@@ -267,22 +312,28 @@ impl Drain<'_> {
         self.wanted.iter().chain(self.locks.strong().iter()).collect()
     }
 
-    /// Tells the log of `round`. Gives its position, or `None` if another request got there first.
-    async fn post(&mut self, round: &Round) -> Result<Option<Position>> {
-        self.locks.check_held()?;
-        let RelationLocks { gateway, id, publishes, .. } = &*self.locks;
-        let (stream, commit_request_id) = (gateway.stream(), gateway.stream().next_id());
-        let request = round.shape(LockRequest {
-            owner: *id,
-            turn: turn_of(commit_request_id),
-            worker: gateway.endpoint().address().clone(),
+    /// What it asks of the log at this `turn`, while it waits.
+    fn request(&self, turn: u64) -> LockRequest {
+        LockRequest {
+            owner: self.locks.id,
+            turn,
+            worker: self.locks.gateway.endpoint().address().clone(),
             held: self.locks.strong().clone(),
             wanted: self.wanted.clone(),
             is_draining: false,
-            is_explicit: self.insists() || self.is_firm && *round == Round::Granted,
-            publishes: *publishes,
+            is_explicit: self.insists(),
+            publishes: self.locks.publishes,
             load_spares: self.locks.only_copies.then(|| self.spared.clone()),
-        });
+        }
+    }
+
+    /// Tells the log of `round`. Gives its position, or `None` if another request got there first.
+    async fn post(&mut self, round: &Round) -> Result<Option<Position>> {
+        self.locks.check_held()?;
+        let stream = self.locks.gateway.stream();
+        let commit_request_id = stream.next_id();
+        let mut request = round.shape(self.request(turn_of(commit_request_id)));
+        request.is_explicit |= self.is_firm && *round == Round::Granted;
         let empty = CommitRequest::new(commit_request_id, stream.head().position);
         match stream.submit(CommitRequest { commands: vec![Command::Lock(request)], ..empty }).await
         {

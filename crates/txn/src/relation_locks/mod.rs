@@ -14,6 +14,8 @@
 mod copies;
 mod deadlock;
 mod drain;
+mod graph;
+mod lines;
 mod rounds;
 mod status;
 mod table;
@@ -24,15 +26,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use weir_cluster::{ClusterState, Command, CommitRequest, CommitRequestId, MigrationId, WeakLocks};
+use weir_cluster::{
+    ClusterState, Command, CommitRequest, CommitRequestId, LockRequest, MigrationId, WeakLocks,
+};
 use weir_plan::{LockMode, ObjectId, Relations};
 use weir_planted::Bug;
 use weir_types::{Error, Result, SqlState, TableId};
 
 pub(crate) use self::deadlock::until_session_is_victim;
 pub use self::drain::Patience;
+use self::lines::Event;
 pub use self::rounds::FIRST_ROUND;
-pub use self::status::{RelationLock, list, waits};
+pub use self::status::{RelationLock, blockers, list};
 pub(crate) use self::table::serve;
 pub use self::table::{Awaited, LockTable};
 use crate::Gateway;
@@ -177,6 +182,9 @@ impl RelationLocks {
             let free = follow::until(self.gateway.stream(), |step| {
                 table::may_share((id, held), wanted, &step.state.locks)
             });
+            let (owner, held) = (self.has_request().then_some(id), held.iter().collect());
+            let event = Event::Shareable { wanted: wanted.iter().collect(), held, owner };
+            let free = self.table().lines.until(event, free);
             self.wait(Awaited::Weak(wanted.clone()), free).await.map_err(harmless)?;
         }
         Ok(())
@@ -192,14 +200,17 @@ impl RelationLocks {
         let state = self.gateway.stream().head().state.clone();
         self.note_lapses(&state);
         // Its wait may have ended before that load has.
-        let mut loads = state.locks.others(self.id).filter(|it| it.load_spares.is_some());
-        self.has_lapsed |= !self.only_copies && loads.any(|it| self.weak.conflicts_with(&it.held));
+        let is_passing =
+            |it: &LockRequest| it.load_spares.is_some() && self.weak.conflicts_with(&it.held);
+        let is_passed = state.locks.others_on(self.id, &self.weak).any(|(_, it)| is_passing(it));
+        self.has_lapsed |= !self.only_copies && is_passed;
         self.relied_on.clone_from(&self.weak);
     }
 
     /// Waits for the end of a running migration. Safe to cancel.
     pub async fn outlast(&self, id: MigrationId) -> Result<()> {
-        self.wait(Awaited::Migration(id), follow::outlast(self.gateway.stream(), id)).await
+        let ended = follow::outlast(self.gateway.stream(), id);
+        self.wait(Awaited::Migration(id), self.table().lines.until(Event::EndOf(id), ended)).await
     }
 
     /// Awaits `work`, which waits for others. Fails with `40P01` if that closes a cycle of waits, and this
@@ -274,7 +285,7 @@ impl RelationLocks {
 
     /// Whether another transaction has had a lock in the way of `weak` at any time since the `earlier` state.
     pub fn were_excluded_since(&self, weak: &Relations, earlier: &ClusterState) -> bool {
-        earlier.locks.others(self.id).any(|it| weak.conflicts_with(&it.held))
+        earlier.locks.others_on(self.id, weak).any(|(_, it)| weak.conflicts_with(&it.held))
             || self.gateway.stream().head().state.have_lapsed(&self.as_of(weak, earlier))
     }
 

@@ -21,6 +21,8 @@ use weir_net::{Address, Request};
 use weir_plan::Relations;
 use weir_types::{HashMap, Position};
 
+use super::deadlock::LastSearch;
+use super::lines::Lines;
 use crate::Gateway;
 
 /// How long a worker may take to list its holders.
@@ -60,12 +62,25 @@ pub enum Awaited {
     Migration(MigrationId),
     /// The sessions with these pids, which have locked something other than a relation.
     Sessions(Vec<i32>),
+    /// A [seat](super::lines) in the log. It needs format 5.
+    Seat(Box<Standing>),
+}
+
+/// A wait for a seat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    /// What it will ask for.
+    pub request: LockRequest,
+    /// Those who have the seats. It is filled in for a list.
+    pub seated: Vec<CommitRequestId>,
 }
 
 /// The transactions of one worker that hold locks on relations.
 #[derive(Default)]
 pub struct LockTable {
     holders: Mutex<HashMap<CommitRequestId, Holder>>,
+    pub(super) lines: Lines,
+    pub(super) last_search: LastSearch,
     /// Wakes the drains.
     stirred: Notify,
     strong_released: Notify,
@@ -105,7 +120,7 @@ pub(super) fn may_share(
     wanted: &Relations,
     locks: &StrongLocks,
 ) -> bool {
-    locks.others(id).all(|request| {
+    locks.others_on(id, wanted).all(|(_, request)| {
         // To hold back a transaction that the drain is waiting for would only make it fail.
         let is_awaited = held.conflicts_with(&request.wanted);
         if is_awaited { !wanted.conflicts_with(&request.held) } else { !request.excludes(wanted) }
@@ -198,9 +213,10 @@ impl LockTable {
     }
 
     /// The transaction of the session `pid`, if it has strong locks.
-    pub(super) fn strong_holder(&self, pid: i32) -> Option<CommitRequestId> {
+    pub(super) fn strong_holder(&self, pid: i32, locks: &StrongLocks) -> Option<CommitRequestId> {
         let holders = self.holders.lock();
-        holders.values().find(|it| it.pid == pid && !it.strong.is_empty()).map(|it| it.id)
+        let mut own = locks.all().iter().filter_map(|request| holders.get(&request.owner));
+        own.find(|it| it.pid == pid && !it.strong.is_empty()).map(|it| it.id)
     }
 
     fn edit<T>(&self, id: CommitRequestId, edit: impl FnOnce(&mut Holder) -> T) -> Option<T> {
@@ -256,26 +272,34 @@ impl LockTable {
         within_lease.map(|it| it.1.clone()).collect()
     }
 
-    /// Whether no transaction is in the way of `request`.
-    pub(super) fn is_drained(&self, request: &AwaitDrained) -> bool {
-        !self.holders.lock().values().any(|holder| request.awaits(holder))
+    /// A transaction that is in the way of `request`, if there is one. It looks first at the `last` that was.
+    pub(super) fn straggler(
+        &self,
+        request: &AwaitDrained,
+        last: Option<CommitRequestId>,
+    ) -> Option<CommitRequestId> {
+        let holders = self.holders.lock();
+        let mut all = last.and_then(|id| holders.get(&id)).into_iter().chain(holders.values());
+        all.find(|holder| request.awaits(holder)).map(|holder| holder.id)
     }
 
     /// Whether `request` is of a closed round that waits for a transaction which may be queued behind that very round.
     pub(super) fn is_futile(&self, request: &AwaitDrained, locks: &StrongLocks) -> bool {
-        let is_queued =
-            |id| locks.of(id).is_some_and(|it| it.wanted.conflicts_with(&request.wanted));
+        let others = locks.others_on(request.owner, &request.wanted).map(|(_, other)| other);
+        let mut queued = others.filter(|it| it.wanted.conflicts_with(&request.wanted));
+        let holders = self.holders.lock();
         locks.of(request.owner).is_some_and(|it| it.is_draining)
-            && self.holders.lock().values().any(|it| request.awaits(it) && is_queued(it.id))
+            && queued.any(|it| holders.get(&it.owner).is_some_and(|it| request.awaits(it)))
     }
 
     /// Says whether it is drained, once that is so or to wait is futile.
     async fn until_drained(&self, request: &AwaitDrained, stream: &Stream) -> bool {
+        let mut straggler = None;
         loop {
             let stirred = self.stirred.notified();
-            let is_drained = self.is_drained(request);
-            if is_drained || self.is_futile(request, &stream.head().state.locks) {
-                return is_drained;
+            straggler = self.straggler(request, straggler);
+            if straggler.is_none() || self.is_futile(request, &stream.head().state.locks) {
+                return straggler.is_none();
             }
             stirred.await;
         }
@@ -352,7 +376,14 @@ pub(crate) fn serve(gateway: &Gateway) {
             ListHolders::All => true,
             ListHolders::Waiting(pids) => holder.awaited.is_some() || pids.contains(&holder.pid),
         });
-        std::future::ready(Vec::from_iter(listed.cloned()))
+        let mut listed = Vec::from_iter(listed.cloned());
+        drop(holders);
+        for holder in &mut listed {
+            if let Some(Awaited::Seat(standing)) = &mut holder.awaited {
+                standing.seated = this.lock_table().lines.seated_before(holder.id);
+            }
+        }
+        std::future::ready(listed)
     });
 }
 

@@ -102,8 +102,9 @@ impl Script {
             spared: Default::default(),
         };
         let is_futile = self.workers.iter().any(|it| it.is_futile(&request, &self.state.locks));
-        let busy =
-            Vec::from_iter((0..3).filter(|&nth| !self.workers[nth as usize].is_drained(&request)));
+        let busy = Vec::from_iter(
+            (0..3).filter(|&nth| self.workers[nth as usize].straggler(&request, None).is_some()),
+        );
         match round.next(busy.iter().copied().map(WorkerId).collect()) {
             Round::Open { .. } if is_open => {
                 format!("{name} waits for stragglers on workers {busy:?}")

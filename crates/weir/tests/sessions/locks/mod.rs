@@ -19,6 +19,7 @@ mod failures;
 mod isolation;
 mod needed;
 mod order;
+mod queues;
 mod rows;
 mod sequences;
 mod targets;
