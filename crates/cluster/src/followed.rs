@@ -15,6 +15,8 @@ pub const FORMAT_AFTER_0_3: u32 = 4;
 const LAG_REPORTED: Duration = Duration::from_secs(5);
 /// A problem names only so many tables.
 const TABLES_SHOWN: usize = 5;
+const UNBOUNDED_LOG: &str =
+    "its upstream's disk can fill while Weir is stopped, until max_slot_wal_keep_size is set there";
 
 /// Whether a followed table is known to have its upstream's rows. Release 0.2 could get them wrong.
 #[derive(Clone, Debug, PartialEq)]
@@ -102,7 +104,10 @@ impl ClusterState {
     pub fn subscription_problems(&self, time: i64) -> Vec<String> {
         let mut problems = Vec::new();
         for (id, it) in self.subscriptions.iter().filter(|_| self.format.0 >= FORMAT_AFTER_0_3) {
-            let all = self.trouble(it, time).into_iter().chain(self.table_troubles(id));
+            let wait = it.copy_awaits.iter().map(|what| format!("a copy waits for {what}"));
+            let log = it.is_log_unbounded.then(|| UNBOUNDED_LOG.to_owned());
+            let all = self.trouble(it, time).into_iter().chain(wait).chain(log);
+            let all = all.chain(self.table_troubles(id));
             problems.extend(all.map(|text| format!("subscription {}: {text}", it.definition.name)));
         }
         problems

@@ -144,6 +144,15 @@ pub struct Subscription {
     /// The settings that the upstream's sessions start with, as JSON that only the crate `upstream` reads.
     #[serde(default, with = "weir_format::Since::<4>")]
     pub defaults: Option<Arc<str>>,
+    /// The last transaction that its tables have rows from. After a copy, this is a place within that copy's snapshot.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub last_write: Option<UpstreamCommit>,
+    /// What at the upstream is keeping a copy from beginning.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub copy_awaits: Option<Arc<str>>,
+    /// Whether the upstream would keep any amount of its log for the slot.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub is_log_unbounded: bool,
 }
 
 /// A change to one subscription.
@@ -187,6 +196,9 @@ pub enum ApplierCommand {
         as_of: Option<i64>,
         /// Its unreadable tables, if those change.
         unreadable: Option<Arc<UnreadableTables>>,
+        /// Its new [`last_write`](Subscription::last_write).
+        #[serde(default, with = "weir_format::Since::<5>")]
+        last_write: Option<UpstreamCommit>,
     },
     /// Sets [`copied_rows`](Subscription::copied_rows).
     Copied(u64, u64),
@@ -194,6 +206,10 @@ pub enum ApplierCommand {
     Remove,
     /// Sets [`defaults`](Subscription::defaults).
     NoteDefaults(Arc<str>),
+    /// Sets [`copy_awaits`](Subscription::copy_awaits). It came with format 5.
+    NoteWait(Option<Arc<str>>),
+    /// Sets [`is_log_unbounded`](Subscription::is_log_unbounded). It came with format 5.
+    NoteLogUnbounded(bool),
 }
 
 /// Every subscription of a cluster.
@@ -264,7 +280,7 @@ impl Subscriptions {
             SubscriptionCommand::SetCollation(asks_for_c) => {
                 Arc::make_mut(&mut it.definition).asks_for_c = *asks_for_c;
             }
-            SubscriptionCommand::Claim(term) => it.term = *term,
+            SubscriptionCommand::Claim(term) => (it.term, it.copy_awaits) = (*term, None),
             SubscriptionCommand::Fail(error) => {
                 (it.last_error, it.is_failing) = (Some(Arc::new(abridged(error))), true);
             }
@@ -291,6 +307,9 @@ impl Subscription {
             is_failing: false,
             is_ending: false,
             defaults: None,
+            last_write: None,
+            copy_awaits: None,
+            is_log_unbounded: false,
         }
     }
 
@@ -299,12 +318,16 @@ impl Subscription {
             ApplierCommand::Fence | ApplierCommand::Remove => return,
             ApplierCommand::Copied(rows, expected) => return self.copied_rows = (*rows, *expected),
             ApplierCommand::NoteDefaults(text) => return self.defaults = Some(text.clone()),
+            ApplierCommand::NoteWait(what) => return self.copy_awaits.clone_from(what),
+            ApplierCommand::NoteLogUnbounded(is_so) => return self.is_log_unbounded = *is_so,
             ApplierCommand::Restart(slot, lsn, unreadable) => {
+                self.last_write = None;
                 (self.slot, self.as_of, self.last_commit) = (Some(slot.clone()), None, None);
                 self.position = UpstreamPosition { lsn: *lsn, changes: 0 };
                 Some(unreadable)
             }
-            ApplierCommand::Advance { to, last_commit, as_of, unreadable, .. } => {
+            ApplierCommand::Advance { to, last_commit, as_of, unreadable, last_write, .. } => {
+                self.last_write = *last_write;
                 self.last_commit = last_commit.or(self.last_commit);
                 (self.position, self.as_of) = (*to, *as_of);
                 unreadable.as_ref()
@@ -347,10 +370,8 @@ mod tests {
 
     fn advance(term: u64, lsns: [u64; 2]) -> SubscriptionCommand {
         let [from, to] = lsns.map(|lsn| UpstreamPosition { lsn: Lsn(lsn), changes: 0 });
-        InTerm(
-            term,
-            ApplierCommand::Advance { from, to, last_commit: None, as_of: None, unreadable: None },
-        )
+        let (last_commit, as_of, unreadable, last_write) = Default::default();
+        InTerm(term, ApplierCommand::Advance { from, to, last_commit, as_of, unreadable, last_write })
     }
 
     #[test]

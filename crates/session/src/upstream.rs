@@ -52,6 +52,9 @@ impl Session {
                 upstreams.set_collation(upstreams.find(name).await?, *asks_for_c).await?,
                 Vec::new(),
             ),
+            SubscriptionStatement::CopyAgain { name } => {
+                (upstreams.copy_again(upstreams.find(name).await?, &guard).await?, Vec::new())
+            }
             SubscriptionStatement::Alter { name, connection } => {
                 let connection = connection.as_deref().map(ConnectionString::new);
                 (

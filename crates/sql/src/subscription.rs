@@ -38,6 +38,11 @@ pub enum SubscriptionStatement {
         /// Whether that is `C`, and not `upstream`.
         asks_for_c: bool,
     },
+    /// `ALTER SUBSCRIPTION ... SET (copy_again)`.
+    CopyAgain {
+        /// The subscription's name.
+        name: String,
+    },
     /// `ALTER SUBSCRIPTION`, with `CONNECTION` or else with `REFRESH PUBLICATION`.
     Alter {
         /// The subscription's name.
@@ -112,6 +117,14 @@ impl SubscriptionStatement {
                 let asks_for_c = foreign::asks_for_c(option)?;
                 return Ok(Self::SetCollation { name: alter.subname.clone(), asks_for_c });
             }
+            AlterSubscriptionType::AlterSubscriptionOptions
+                if let [option] = &alter.options[..]
+                    && let option = cast!(option, DefElem)
+                    && option.defname == "copy_again"
+                    && ast::option_flag(option)? =>
+            {
+                return Ok(Self::CopyAgain { name: alter.subname.clone() });
+            }
             _ => return Err(Error::unsupported("this form of ALTER SUBSCRIPTION")),
         };
         Ok(Self::Alter { name: alter.subname.clone(), connection })
@@ -121,7 +134,7 @@ impl SubscriptionStatement {
     pub fn tag(&self) -> &'static str {
         match self {
             Self::Create { .. } => "CREATE SUBSCRIPTION",
-            Self::Alter { .. } | Self::SetCollation { .. } => "ALTER SUBSCRIPTION",
+            Self::Alter { .. } | Self::SetCollation { .. } | Self::CopyAgain { .. } => "ALTER SUBSCRIPTION",
             Self::Drop { .. } => "DROP SUBSCRIPTION",
         }
     }

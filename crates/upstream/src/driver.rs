@@ -3,6 +3,7 @@
 //! None is handed over. When the state names another worker, one stops and the other starts from what the log says.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -17,7 +18,6 @@ use crate::follow::SlotFailures;
 use crate::limits::{DRIVER_INTERVAL, MAX_WAITERS, RESTART_PAUSE};
 use crate::status::Metrics;
 use crate::term::{self, Term, superseded};
-use crate::wire::Server;
 use crate::{Upstreams, Waiter, cutover, follow};
 
 /// The worker that applies every subscription.
@@ -118,13 +118,15 @@ impl Upstreams {
         let subscription_at =
             |step: &Step| step.state.subscriptions.get(id).cloned().ok_or_else(superseded);
         // No term is claimed while the upstream is away.
-        let server = Server::of(&subscription_at(&self.0.gateway.stream().head())?.definition)?;
-        let connection = server.connect(&self.0.gateway).await?;
-        let (term, subscription) = Term::claim(self, id, false)
-            .await
-            .map(|(term, step)| (Term { choice: server.choice, ..term }, subscription_at(&step)))?;
-        let Err(error) =
-            follow::follow(&term, &subscription?, connection, (waiters, failures)).await;
+        let known = subscription_at(&self.0.gateway.stream().head())?;
+        let primary = Term::join(self, id, &known).server()?.best_primary(&self.0.gateway).await?;
+        let (mut term, step) = Term::claim(self, id, false).await?;
+        let (subscription, history) = (subscription_at(&step)?, primary.history);
+        if (&subscription.definition.connection, &subscription.slot) != (&known.definition.connection, &known.slot) {
+            return Err(superseded());
+        }
+        term.choice = Arc::new(primary.into());
+        let Err(error) = follow::follow(&term, &subscription, history, (waiters, failures)).await;
         Err(error)
     }
 

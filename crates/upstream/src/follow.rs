@@ -23,8 +23,8 @@ use crate::slot::{self, Lifetime};
 use crate::snapshot::Snapshot;
 use crate::term::{self, Term};
 use crate::upgrade::Comparisons;
-use crate::wire::Connection;
-use crate::{Waiter, copy, indexes, publication, unfit, watchdog};
+use crate::wire::{Connection, History};
+use crate::{Waiter, copy, history, indexes, publication, unfit, watchdog};
 
 /// A shorter sleep would take as long as this all the same.
 const TIMER_TICK: Duration = Duration::from_millis(1);
@@ -53,15 +53,15 @@ impl SlotFailures {
     }
 }
 
-/// Follows the upstream until something fails. `subscription` is as it was when the term began.
+/// Follows the upstream until something fails. `subscription` is as it was when the term began, and `history` is its server's.
 pub async fn follow(
     term: &Term,
     subscription: &Subscription,
-    connection: Connection,
+    history: History,
     (waiters, failures): (&mut mpsc::Receiver<Waiter>, &mut SlotFailures),
 ) -> Result<Infallible> {
     let Err(error) =
-        async { run(term, start(term, subscription, connection).await?, waiters).await }.await;
+        async { run(term, start(term, subscription, history).await?, waiters).await }.await;
     if error.code == UNDECODABLE {
         let state = term.gateway.latest().await?.state.clone();
         if state.subscriptions.get(term.id).is_some_and(|it| failures.is_hopeless_at(it.position)) {
@@ -71,23 +71,23 @@ pub async fn follow(
     Err(error)
 }
 
-async fn start(
-    term: &Term,
-    subscription: &Subscription,
-    mut connection: Connection,
-) -> Result<Applier> {
+async fn start(term: &Term, subscription: &Subscription, history: History) -> Result<Applier> {
+    let mut connection = term.connect().await?;
     catalog::check_server(&mut connection).await?;
+    let mut replication = term.connect_for_replication().await?;
+    let mut fault = history::check(term, subscription, history, &mut replication).await?;
     if term.definition.manages_publication {
         publication::extend(&mut term.connect_impatiently().await?, &term.definition).await?;
     }
     catalog::check_publications(&mut connection, &term.definition.publications).await?;
-    // It is tried again beside the applier, and is no reason not to follow.
-    let _ = Defaults::refresh(term, &mut connection).await;
-    let mut replication = term.connect_for_replication().await?;
-    let (history, end) = slot::identify(&mut replication, &mut connection).await?;
     let name = subscription.slot.as_ref().map(|slot| slot.name.as_str());
     slot::take_over(term, &mut connection, name).await?;
-    let fault = slot::fault(term, subscription, (history, end), &mut connection).await?;
+    if let Some(slot) = &subscription.slot {
+        fault = history::check_slot(term, subscription, slot, (&mut connection, fault)).await?;
+    }
+    // Once they are known, that is tried again beside the applier, and is no reason not to follow.
+    let refreshed = Defaults::refresh(term, &mut connection).await;
+    refreshed.err().filter(|_| subscription.defaults.is_none()).map_or(Ok(()), Err)?;
     if let Some(fault) = fault {
         tracing::warn!(
             subscription = term.definition.name,
@@ -101,7 +101,8 @@ async fn start(
         watchdog::ensure(term, &mut connection, name, None).await?;
     }
     drop(connection);
-    let (name, position, unreadable) = match name.filter(|_| fault.is_none()) {
+    let kept = name.filter(|_| fault.is_none());
+    let (name, position, unreadable) = match kept {
         Some(name) => (name.to_owned(), subscription.position, resumed_states(subscription)),
         None => copy_all(term, &mut replication, history).await?,
     };
@@ -109,7 +110,9 @@ async fn start(
     let mut applier =
         Applier::new(term, feed, position, Tables::new(Scope::AllBut(BTreeSet::new()), unreadable))
             .await?;
-    applier.as_of = subscription.as_of.filter(|_| fault.is_none());
+    if kept.is_some() {
+        (applier.as_of, applier.last_write) = (subscription.as_of, history::last_write(subscription));
+    }
     Ok(applier)
 }
 
@@ -134,7 +137,7 @@ fn resumed_states(subscription: &Subscription) -> UnreadableTables {
 async fn copy_all(
     term: &Term,
     replication: &mut Connection,
-    history: (u64, u32),
+    history: History,
 ) -> Result<(String, UpstreamPosition, UnreadableTables)> {
     let new = slot::create(term, replication, Lifetime::Subscription).await?;
     let snapshot = Snapshot::take_over(term, &new, replication).await?;
@@ -159,6 +162,7 @@ async fn run(
 ) -> Result<Infallible> {
     let (mut recopies, mut tasks, mut waiters) = (Recopies::new(term), JoinSet::new(), Vec::new());
     term.spawn(&mut tasks, indexes::follow(term.clone()));
+    term.spawn(&mut tasks, history::watch(term.clone()));
     let mut comparisons = Comparisons::start(term, &mut tasks);
     loop {
         let began = Instant::now();

@@ -114,6 +114,7 @@ async fn refresh_table(term: &Term, mark: &Followed, connection: &mut Connection
         }
         fetched => Dependents {
             positions: old.positions.clone(),
+            has_last_commits: old.has_last_commits,
             comparison_failure: old.comparison_failure.clone(),
             ..fetched?
         },

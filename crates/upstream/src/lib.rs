@@ -19,6 +19,7 @@ mod driver;
 mod editor;
 mod enums;
 mod follow;
+mod history;
 mod indexes;
 mod limits;
 mod marks;

@@ -57,6 +57,11 @@ pub const MAX_STALL: Duration = Duration::from_secs(30);
 /// How long Weir waits for a table that the upstream has locked, before it leaves that table for later.
 pub const LOCK_WAIT: Duration = Duration::from_secs(2);
 
+/// How often a new slot that waits for the upstream's transactions looks which that is.
+pub const SLOT_WAIT_REPORTED: Duration = Duration::from_secs(2);
+/// How often an applier makes a new connection, to see whether its host's name still stands for the same server.
+pub const REDIAL_INTERVAL: Duration = Duration::from_secs(2);
+
 /// How long the upstream may take to let a connection in.
 pub const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long it may take over a probe, or leave the replication stream silent although it is asked for a reply.

@@ -90,6 +90,7 @@ impl Recopies {
         };
         let outcomes = match async { overtake(second?, target).await }.await {
             Ok(mut second) => {
+                applier.note_write(Some(second.last_write));
                 let (from, until) = (second.position.lsn, second.position.lsn);
                 let mut outcomes = all(Unreadable::CatchingUp { from, until, rewritten_by: None });
                 outcomes.append(&mut second.tables.unreadable);

@@ -3,14 +3,15 @@
 //! A slot's name has the term that made it. An applier touches only those of terms up to its own, so one that has been
 //! replaced, and does not know it yet, cannot drop its successor's.
 
+use std::convert::Infallible;
+
 use tokio::time::{Instant, sleep};
-use weir_cluster::{Lsn, Subscription, UpstreamPosition};
+use weir_cluster::{ApplierCommand, Lsn};
 use weir_plan::SubscriptionId;
 use weir_types::{Error, Result, SqlState};
 
-use crate::apply::{EmptyCommits, Feed};
 use crate::catalog::literal;
-use crate::limits::{LOGIN_TIMEOUT, RETRY_PAUSE};
+use crate::limits::{LOGIN_TIMEOUT, RETRY_PAUSE, SLOT_WAIT_REPORTED};
 use crate::term::Term;
 use crate::wire::{Connection, malformed, number};
 
@@ -41,28 +42,6 @@ pub fn parse_lsn(text: &str) -> Result<Lsn> {
     Ok(Lsn(half(high)? << 32 | half(low)?))
 }
 
-/// Stands for the timeline in a history that ends when the server stops. No real timeline has this number.
-pub const UNTIL_RESTART: u32 = 0;
-
-/// The server's system identifier and timeline, and the end of its log.
-///
-/// Only Weir's own logical messages show that a server which was put back has lost some DDL. So for a role that may emit
-/// none, each start of the server begins another history.
-pub async fn identify(
-    replication: &mut Connection,
-    connection: &mut Connection,
-) -> Result<((u64, u32), Lsn)> {
-    let sql = "SELECT bool_or(has_function_privilege(oid, 'EXECUTE')), (1e6 * extract(epoch FROM pg_postmaster_start_time()))::int8
-               FROM pg_proc WHERE proname = 'pg_logical_emit_message' AND prosrc = 'pg_logical_emit_message_text'";
-    let [may_emit, started] = connection.values(sql).await?;
-    let [system, timeline, end, _] = replication.values("IDENTIFY_SYSTEM").await?;
-    let history = match may_emit == "t" {
-        true => (number(&system)?, number(&timeline)?),
-        false => (number::<u64>(&system)? ^ number::<u64>(&started)?, UNTIL_RESTART),
-    };
-    Ok((history, parse_lsn(&end)?))
-}
-
 /// Makes a slot. That waits for the transactions that are writing at the upstream.
 pub async fn create(
     term: &Term,
@@ -74,8 +53,36 @@ pub async fn create(
         slot += &format!("_{:x} TEMPORARY", term.gateway.host().random() as u32);
     }
     let command = format!("CREATE_REPLICATION_SLOT {slot} LOGICAL pgoutput (SNAPSHOT 'export')");
-    let [name, start, snapshot, _] = replication.values(&command).await?;
+    let ([pid], mut noted) = (replication.values("SELECT pg_backend_pid()").await?, None);
+    let made = tokio::select! {
+        biased;
+        made = replication.values(&command) => made,
+        Err(error) = explain_wait(term, number(&pid)?, &mut noted) => Err(error),
+    };
+    if noted.is_some() {
+        term.record(ApplierCommand::NoteWait(None)).await?;
+    }
+    let [name, start, snapshot, _] = made?;
     Ok(NewSlot { name, start: parse_lsn(&start)?, snapshot })
+}
+
+/// Keeps the log told of the transaction that the upstream's process `pid` is waiting for, which is `noted` too.
+async fn explain_wait(term: &Term, pid: u32, noted: &mut Option<String>) -> Result<Infallible> {
+    let sql = format!(
+        "SELECT CASE WHEN blocker = 0 THEN 'a prepared transaction'
+                     ELSE concat('the transaction of process ', blocker, ' in database ' || quote_ident(datname)) END
+         FROM unnest(pg_blocking_pids({pid})) blocker LEFT JOIN pg_stat_activity ON pid = blocker LIMIT 1"
+    );
+    loop {
+        sleep(SLOT_WAIT_REPORTED).await;
+        // A server that has no connection to spare can still be copied.
+        let found = async { term.connect().await?.query(&sql).await }.await.unwrap_or_default();
+        let awaited = found.concat().pop().map(|it| format!("{it} to end at the upstream"));
+        if awaited.is_some() && awaited != *noted && term.has_format_5() {
+            *noted = awaited;
+            term.record(ApplierCommand::NoteWait(noted.as_deref().map(Into::into))).await?;
+        }
+    }
 }
 
 /// Takes the subscription's slots from any earlier applier that is still connected, and drops all but `kept`.
@@ -105,46 +112,8 @@ pub async fn take_over(term: &Term, connection: &mut Connection, kept: Option<&s
     Ok(())
 }
 
-/// Why the subscription's slot cannot give every change after its position, if it has one that cannot.
-pub async fn fault(
-    term: &Term,
-    subscription: &Subscription,
-    (history, end): ((u64, u32), Lsn),
-    connection: &mut Connection,
-) -> Result<Option<&'static str>> {
-    let Some(slot) = &subscription.slot else { return Ok(None) };
-    let sql = format!(
-        "SELECT confirmed_flush_lsn FROM pg_replication_slots \
-         WHERE slot_name = {} AND database = current_database() AND plugin = 'pgoutput' AND wal_status <> 'lost'",
-        literal(&slot.name)
-    );
-    let confirmed =
-        connection.query(&sql).await?.concat().pop().map(|it| parse_lsn(&it)).transpose()?;
-    Ok(match confirmed {
-        _ if history != slot.history && [history.1, slot.history.1].contains(&UNTIL_RESTART) => {
-            Some(
-                "without the right to call pg_logical_emit_message, Weir could not check the upstream's history",
-            )
-        }
-        _ if history != slot.history => {
-            Some("the upstream is another server, or on a new timeline")
-        }
-        _ if end < subscription.position.lsn => Some("the upstream has gone back in time"),
-        None => Some("the replication slot was lost"),
-        Some(confirmed) if confirmed > subscription.position.lsn => {
-            Some("the replication slot has skipped some changes")
-        }
-        Some(confirmed) => {
-            // A server that is put back from a copy of its disk keeps its timeline, and its slot goes back no more than
-            // a crash might take it. So what has been applied since the slot's position must be found there again.
-            let start = UpstreamPosition { lsn: confirmed, changes: 0 };
-            let replication = term.connect_for_replication().await?;
-            let mut feed = Feed::start(term, replication, &slot.name, start).await?;
-            feed.empty_commits = EmptyCommits::Only(subscription.last_commit);
-            let found = feed.find_last_commit(subscription.position).await?;
-            take_over(term, connection, Some(&slot.name)).await?;
-            let applied = subscription.last_commit.filter(|it| it.lsn >= confirmed);
-            (found != applied).then_some("the upstream has gone back in time")
-        }
-    })
+/// Whether the server of `connection` has the slot `name`, and is streaming it.
+pub async fn is_streamed(connection: &mut Connection, name: &str) -> Result<bool> {
+    let sql = format!("SELECT FROM pg_replication_slots WHERE active AND slot_name = {}", literal(name));
+    Ok(!connection.query(&sql).await?.is_empty())
 }

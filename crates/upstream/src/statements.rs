@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tokio::time::{Instant, sleep};
 use weir_cluster::{
-    ApplierCommand, Command, ConnectionString, Subscription, SubscriptionCommand,
+    ApplierCommand, ClusterState, Command, ConnectionString, Lsn, ReplicationSlot, SubscriptionCommand,
     SubscriptionDefinition, Unreadable, UnreadableTables,
 };
 use weir_log::Step;
@@ -20,7 +20,7 @@ use crate::editor::Editor;
 use crate::limits::{INDEX_INTERVAL, LOCK_WAIT};
 use crate::term::{IMPATIENCE, Term, submit, superseded};
 use crate::wire::{Connection, Server};
-use crate::{Freshness, POSTPONED, Upstreams, cutover, is_passing, marks, mirror, publication};
+use crate::{Freshness, POSTPONED, Upstreams, cutover, is_passing, marks, mirror, publication, slot, watchdog};
 
 pub(crate) fn warning(message: String) -> Notice {
     Notice::warning(SqlState::WARNING, message)
@@ -69,12 +69,8 @@ impl Upstreams {
             let Some(subscription) = state.subscriptions.get(id).filter(|it| !it.is_ending) else {
                 return Ok(());
             };
-            let mut all = UnreadableTables::clone(&subscription.unreadable);
-            all.extend(
-                state.catalog.followed_by(id).map(|(_, it)| (it.name.clone(), Unreadable::Copying)),
-            );
             let hide = subscription.slot.clone().map_or(ApplierCommand::Fence, |slot| {
-                ApplierCommand::Restart(slot, subscription.position.lsn, Arc::new(all))
+                ApplierCommand::Restart(slot, subscription.position.lsn, all_listed(&state, id))
             });
             let end =
                 Command::Subscription(id, SubscriptionCommand::End { drops_unreadable: true });
@@ -96,6 +92,7 @@ impl Upstreams {
         step.state.subscriptions.check_name_free(&definition.name)?;
         let mut connection =
             guard.run(self.try_out(Server::parse(&definition.connection)?)).await?;
+        watchdog::demand_bound(&mut connection).await?;
         if definition.manages_publication
             && publication::exists(&mut connection, definition).await?
         {
@@ -116,10 +113,8 @@ impl Upstreams {
 
     /// A connection to a server that can be followed by that role.
     pub(crate) async fn try_out(&self, server: Server) -> Result<Connection> {
-        let gateway = &self.0.gateway;
-        let mut connection = server.connect(gateway).await?;
-        catalog::check_server(&mut connection).await?;
-        server.connect_for_replication(gateway).await.map(|_| connection)
+        let mut connection = server.connect(&self.0.gateway).await?;
+        catalog::check_server(&mut connection).await.map(|()| connection)
     }
 
     /// The subscription with this name.
@@ -161,20 +156,39 @@ impl Upstreams {
             };
             return guard.run(refresh).await;
         };
+        let latest = self.0.gateway.latest().await?.outline();
+        let subscription = latest.state.subscriptions.get(id).ok_or_else(superseded)?;
+        if subscription.definition.connection == connection {
+            return Ok(latest.position);
+        }
         let mut trial = guard.run(self.try_out(Server::parse(&connection)?)).await?;
-        let definition = self
-            .0
-            .gateway
-            .stream()
-            .head()
-            .state
-            .subscriptions
-            .get(id)
-            .map(|it| it.definition.clone());
-        // A string that names the wrong database would cost the subscription all its tables.
-        catalog::check_publications(&mut trial, &definition.ok_or_else(superseded)?.publications)
-            .await?;
+        catalog::check_publications(&mut trial, &subscription.definition.publications).await?;
         submit(&self.0.gateway, id, SubscriptionCommand::Reconnect(connection)).await
+    }
+
+    /// Gives up a subscription's rows and history, and returns once its tables have been copied from whichever primary answers.
+    pub async fn copy_again(&self, id: SubscriptionId, guard: &Guard) -> Result<Position> {
+        let gateway = &self.0.gateway;
+        let restart = || async {
+            let state = gateway.latest().await?.state.clone();
+            let subscription = state.subscriptions.get(id).filter(|it| !it.is_ending);
+            let subscription = subscription.ok_or_else(|| canceled("a DROP"))?;
+            let history = Term::join(self, id, subscription).server()?.best_primary(gateway).await?.history;
+            // An applier that is failing begins many terms.
+            let state = gateway.latest().await?.state.clone();
+            let term = Term::join(self, id, state.subscriptions.get(id).ok_or_else(superseded)?);
+            let slot = ReplicationSlot { name: format!("{}0", slot::prefix(id)), history };
+            let forget = ApplierCommand::Restart(slot.into(), Lsn(0), all_listed(&state, id));
+            let end_term = SubscriptionCommand::Reconnect(term.definition.connection.clone());
+            term.submit(forget, vec![Command::Subscription(id, end_term)]).await
+        };
+        while let Err(error) = guard.run(restart()).await {
+            if error.code != SqlState::SERIALIZATION_FAILURE {
+                return Err(error);
+            }
+        }
+        let copied = self.until_copied(id, gateway.latest().await?.position);
+        Ok(guard.run(copied).await.map_err(|_| follow::in_doubt())?.position)
     }
 
     /// Says whether a subscription's text goes by Weir's own collation, and returns once its tables and their views do.
@@ -242,11 +256,16 @@ impl Upstreams {
             .subscriptions
             .get(id)
             .filter(|it| it.definition.manages_publication && !it.is_ending);
-        let Some(Subscription { definition, .. }) = managed else { return Ok(Vec::new()) };
-        let mut connection = Server::of(definition)?.connect(&self.0.gateway).await?;
-        connection.query(IMPATIENCE).await?;
-        publication::mend(&mut connection, definition, publication::Extent::Urgent).await
+        let Some(subscription) = managed else { return Ok(Vec::new()) };
+        let mut connection = Term::join(self, id, subscription).connect_impatiently().await?;
+        publication::mend(&mut connection, &subscription.definition, publication::Extent::Urgent).await
     }
+}
+
+/// All the tables of the subscription `id`, as being copied.
+fn all_listed(state: &ClusterState, id: SubscriptionId) -> Arc<UnreadableTables> {
+    let names = state.followed_tables(id).into_iter().map(|(name, _)| name.into());
+    Arc::new(names.map(|name| (name, Unreadable::Copying)).collect())
 }
 
 /// Whether the table `name` has never been published, since it has been in use at the upstream.
@@ -276,11 +295,8 @@ async fn examine_tables(
         warning(format!("table {table} is not published yet: {}", error.message))
     };
     let mut notices = Vec::from_iter(left_out.into_iter().map(notice));
-    if connection.values("SHOW max_slot_wal_keep_size").await? == ["-1"] {
-        notices.push(Notice::new(
-            "if the upstream restarts while Weir is stopped, it keeps all of its log until Weir is back. Set max_slot_wal_keep_size there to bound that",
-        ));
-    }
+    let unfollowed = cutover::unfollowed(connection, definition, &shapes).await?;
+    notices.extend(unfollowed.into_iter().map(Notice::new));
     Ok(notices)
 }
 

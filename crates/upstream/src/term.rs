@@ -19,7 +19,7 @@ use weir_txn::schema::footprint::Footprint;
 use weir_types::{Change, Error, Position, Result, SqlState};
 
 use crate::editor::Editor;
-use crate::wire::{Choice, Connection, Server};
+use crate::wire::{Choice, Connection, History, Server};
 use crate::{POSTPONED, SettingCheck, Upstreams};
 
 /// Has a connection's queries fail rather than wait behind the upstream's own migrations.
@@ -34,8 +34,10 @@ pub struct Term {
     pub id: SubscriptionId,
     pub number: u64,
     pub definition: Arc<SubscriptionDefinition>,
-    /// A term keeps to one host, and so to one history.
+    /// A term keeps to one running server.
     pub choice: Choice,
+    /// The history that this must have, if it is yet to be chosen.
+    followed: Option<History>,
 }
 
 /// Whether a change of the schema may wait for other migrations, and be one itself.
@@ -99,6 +101,7 @@ impl Term {
             number,
             definition,
             choice: Choice::default(),
+            followed: subscription.slot.as_ref().map(|it| it.history),
         }
     }
 
@@ -113,9 +116,14 @@ impl Term {
         if latest == Some(self.number) { Ok(()) } else { Err(superseded()) }
     }
 
+    /// Whether the cluster can record what came with format 5.
+    pub fn has_format_5(&self) -> bool {
+        self.gateway.stream().head().state.format.0 >= 5
+    }
+
     pub fn server(&self) -> Result<Server> {
         let mut server = Server::of(&self.definition)?;
-        server.choice = self.choice.clone();
+        (server.choice, server.followed) = (self.choice.clone(), self.followed);
         Ok(server)
     }
 

@@ -47,6 +47,8 @@ pub struct SentColumn {
 /// An insert, an update, a delete or a `TRUNCATE`.
 pub struct Published {
     pub at: UpstreamPosition,
+    /// When its transaction committed.
+    time: i64,
     pub xid: u32,
     /// A `TRUNCATE` has none.
     pub relation: Option<Arc<Relation>>,
@@ -78,8 +80,8 @@ pub struct Feed {
     max_bytes: usize,
     relations: HashMap<u32, Arc<Relation>>,
     described: Option<u32>,
-    /// The open transaction, and the position of its next change.
-    transaction: Option<(u32, UpstreamPosition)>,
+    /// The open transaction, the time of its commit, and the position of its next change.
+    transaction: Option<(u32, i64, UpstreamPosition)>,
     /// The open transaction, until it is among `commits`.
     opening: Option<UpstreamCommit>,
     pub empty_commits: EmptyCommits,
@@ -164,6 +166,25 @@ impl Feed {
     /// Forgets the first `count` events.
     pub fn consume(&mut self, count: usize) {
         self.bytes -= self.events.drain(..count).map(|event| event.bytes()).sum::<usize>();
+    }
+
+    /// The transaction of the last change among the first `count` events.
+    pub fn last_write(&self, count: usize) -> Option<UpstreamCommit> {
+        self.events.range(..count).rev().find_map(|event| match event {
+            Event::Change(it) => Some(UpstreamCommit { lsn: it.at.lsn, time: it.time }),
+            Event::Reached(_) => None,
+        })
+    }
+
+    /// Has the first `count` events lead no further than `end`, or than their own changes do.
+    pub fn stop_short(&mut self, count: usize, end: Lsn) {
+        let end = self.last_write(count).map_or(end, |it| end.max(Lsn(it.lsn.0 + 1)));
+        if let Some(last) = count.checked_sub(1)
+            && matches!(self.events[last], Event::Reached(lsn) if lsn > end)
+        {
+            self.events.insert(last, Event::Reached(end));
+            self.bytes += self.events[last].bytes();
+        }
     }
 
     /// The last transaction that has begun before `position`, unless it has been [forgotten](Self::forget_commits).
@@ -251,9 +272,10 @@ impl Feed {
             MESSAGE => return Ok(()),
             _ => return decode(message).map(|decoded| self.take_frame(decoded)),
         };
-        let (xid, next) = self.transaction.as_mut().ok_or_else(malformed)?;
+        let (xid, time, next) = self.transaction.as_mut().ok_or_else(malformed)?;
         let change = Published {
             at: *next,
+            time: *time,
             xid: *xid,
             relation,
             described: self.described.take(),
@@ -273,7 +295,7 @@ impl Feed {
             Decoded::Begin { final_lsn, xid, timestamp } => {
                 self.opening = Some(UpstreamCommit { lsn: Lsn(final_lsn), time: timestamp });
                 self.transaction =
-                    Some((xid, UpstreamPosition { lsn: Lsn(final_lsn), changes: 0 }));
+                    Some((xid, timestamp, UpstreamPosition { lsn: Lsn(final_lsn), changes: 0 }));
             }
             Decoded::Commit { end_lsn, .. } => {
                 self.commits.extend(self.opening.take().filter(|it| match self.empty_commits {

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use weir_cluster::{ApplierCommand, FORMAT_AFTER_0_3, Lsn, UnreadableTables, UpstreamPosition};
+use weir_cluster::{ApplierCommand, FORMAT_AFTER_0_3, Lsn, UnreadableTables, UpstreamCommit, UpstreamPosition};
 use weir_log::Refusal;
 use weir_txn::follow;
 use weir_txn::writes::is_transient;
@@ -40,7 +40,7 @@ use crate::limits::{
     RETRY_PAUSE, ROUND_INTERVAL, ROUNDS_PER_PROBE, batch_bytes,
 };
 use crate::term::Term;
-use crate::{Waiter, upgrade};
+use crate::{Waiter, history, upgrade};
 
 /// The code of an error which says that a table's rows may differ from the upstream's. A copy mends that.
 const DIVERGED: SqlState = SqlState::INTERNAL_ERROR;
@@ -66,6 +66,8 @@ pub struct Applier {
     /// All before this is in the log, though the log may not say so yet.
     pub position: UpstreamPosition,
     pub as_of: Option<i64>,
+    /// The last commit that its tables may have rows from.
+    pub last_write: UpstreamCommit,
     goals: VecDeque<Goal>,
     horizon: Option<Horizon>,
     unpublished: Vec<Unpublished>,
@@ -113,6 +115,7 @@ impl Applier {
             format: 0,
             position,
             as_of: None,
+            last_write: history::last_write_before(position.lsn),
             goals: VecDeque::new(),
             horizon: None,
             unpublished: Vec::new(),
@@ -206,6 +209,9 @@ impl Applier {
     /// After a transient error nothing has been consumed, and the next round tries again.
     async fn apply_batch(&mut self, probe: &Probe) -> Result<()> {
         let (gateway, count) = (&self.term.gateway, self.applicable(probe));
+        // The stream has no trace of DDL, so the position must not pass any that the probe has not seen.
+        let within = Lsn(self.position.lsn.0 + self.position.changes.min(1));
+        self.feed.stop_short(count, probe.end.max(within));
         let step = follow::reach(gateway.stream(), self.recorded.changed).await?.outline();
         self.term.check(&step)?;
         self.tables.refresh(&step.state.catalog, self.term.id, self.position.lsn)?;
@@ -226,12 +232,18 @@ impl Applier {
         let by_goal = reached.checked_sub(1).map(|last| self.goals[last].time);
         // The cluster's clock may have been set back.
         let as_of = self.as_of.filter(|&time| time <= probe.time).max(by_goal);
+        self.note_write(self.feed.last_write(progress.events + usize::from(progress.meets_truncate)));
         self.commit(changes, (progress.position, as_of), step.position).await?;
         self.feed.consume(progress.events);
         for waiter in self.goals.drain(..reached).flat_map(|goal| goal.waiters) {
             let _ = waiter.send(self.recorded.changed);
         }
         if progress.meets_truncate { self.truncate().await } else { Ok(()) }
+    }
+
+    /// Takes note that its tables are to have rows from `commit`.
+    pub fn note_write(&mut self, commit: Option<UpstreamCommit>) {
+        self.last_write = commit.filter(|it| it.lsn > self.last_write.lsn).unwrap_or(self.last_write);
     }
 
     /// Has the log list the tables that have just become unreadable.
@@ -256,6 +268,7 @@ impl Applier {
             last_commit,
             as_of,
             unreadable: unreadable.cloned().map(Arc::new),
+            last_write: self.term.has_format_5().then_some(self.last_write),
         }
     }
 

@@ -7,8 +7,8 @@ use weir_cluster::Lsn;
 use weir_types::Result;
 
 use crate::catalog::{DIGEST, IS_AWAITED, awaited, literal};
-use crate::limits::{FLUSH_WAIT, PROBE_TIMEOUT};
-use crate::slot::{UNTIL_RESTART, parse_lsn};
+use crate::limits::PROBE_TIMEOUT;
+use crate::slot::parse_lsn;
 use crate::term::Term;
 use crate::wire::{Connection, lost, malformed, number};
 
@@ -38,8 +38,6 @@ pub struct Prober {
     pub digest: String,
     /// About the least that a probe has lately taken. The rest is mostly a wait for a processor, and costs the upstream nothing.
     pub cost: Duration,
-    /// If the role may emit no logical message: when it may next commit without one.
-    silent_commit_at: Option<Instant>,
 }
 
 impl Visibility {
@@ -69,17 +67,7 @@ impl Prober {
                  FROM CAST(pg_current_snapshot() AS text) now"
         );
         connection.query(&prepare).await?;
-        let state = term.gateway.latest().await?.state.clone();
-        let slot = state.subscriptions.get(term.id).and_then(|it| it.slot.as_ref());
-        Ok(Prober {
-            connection,
-            snapshot: String::new(),
-            digest: String::new(),
-            cost: PROBE_TIMEOUT,
-            silent_commit_at: slot
-                .is_some_and(|it| it.history.1 == UNTIL_RESTART)
-                .then(Instant::now),
-        })
+        Ok(Prober { connection, snapshot: String::new(), digest: String::new(), cost: PROBE_TIMEOUT })
     }
 
     /// `time` must have passed on the cluster's clock.
@@ -110,15 +98,7 @@ impl Prober {
 
     /// Commits a transaction that changes nothing, but that the stream has. The upstream flushes its log for that.
     pub async fn commit_nothing(&mut self) -> Result<()> {
-        let flush = self.connection.query(match &mut self.silent_commit_at {
-            None => "SELECT pg_logical_emit_message(true, 'weir', '')",
-            // The stream lacks such a commit, and the flush comes a little later. More of them would not hasten it.
-            Some(due) if Instant::now() < *due => return Ok(()),
-            Some(due) => {
-                *due = Instant::now() + FLUSH_WAIT;
-                "SELECT pg_current_xact_id()"
-            }
-        });
+        let flush = self.connection.query("SELECT pg_logical_emit_message(true, 'weir', '')");
         timeout(PROBE_TIMEOUT, flush).await.map_err(lost)?.map(drop)
     }
 }

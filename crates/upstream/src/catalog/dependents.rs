@@ -27,6 +27,9 @@ pub struct Dependents {
     /// Where all the upstream's sequences stood just before the cutover. One table keeps that for all.
     #[serde(default)]
     pub positions: Vec<(UpstreamSequence, SequenceState)>,
+    /// Whether the subscription had all of the upstream's commits when those were read.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_last_commits: bool,
     /// Why its rows could not be compared, as [`weir_cluster::Verification`] reads it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub comparison_failure: Option<Error>,

@@ -137,6 +137,11 @@ SELECT json_build_object(
         SELECT concat(CASE WHEN tgenabled IN ('D', 'R') THEN 'disabled ' END, 'trigger ', quote_ident(tgname))
         FROM pg_trigger WHERE tgrelid IN (TABLE tree) AND NOT tgisinternal
         UNION
+        -- Weir would enforce such a key, and act for it.
+        SELECT concat('suspension of constraint ', quote_ident(conname), ', whose triggers are disabled')
+        FROM pg_trigger JOIN pg_constraint k ON k.oid = tgconstraint
+        WHERE tgrelid IN (TABLE tree) AND tgisinternal AND tgenabled IN ('D', 'R')
+        UNION
         SELECT concat(CASE WHEN NOT relrowsecurity THEN 'disabled ' END, coalesce('policy ' || quote_ident(polname), 'row security'))
         FROM pg_class c LEFT JOIN pg_policy ON polrelid = c.oid WHERE c.oid IN (TABLE tree) AND (relrowsecurity OR polname IS NOT NULL)
         UNION

@@ -108,18 +108,24 @@ pub async fn documents_of_all_tables<T: DeserializeOwned>(
 
 /// Fails unless the server is set up to be followed.
 pub async fn check_server(connection: &mut Connection) -> Result<()> {
-    let sql = "SHOW server_version_num; SHOW wal_level; SELECT pg_is_in_recovery()";
-    let [version, level, is_standby, is_awaited] =
-        connection.values(&format!("{sql}, {IS_AWAITED}")).await?;
+    let sql = format!(
+        "SHOW server_version_num; SHOW wal_level; SELECT {IS_AWAITED}, bool_or(has_function_privilege(oid, 'EXECUTE')),
+             format('GRANT EXECUTE ON FUNCTION %s TO %I', string_agg(oid::regprocedure::text, ', '), current_user)
+         FROM pg_proc WHERE proname = 'pg_logical_emit_message' AND prosrc = 'pg_logical_emit_message_text'"
+    );
+    let [version, level, is_awaited, may_emit, grant] = connection.values(&sql).await?;
     if number::<u32>(&version)? < OLDEST_VERSION {
         Err(Error::unsupported("following a PostgreSQL that is older than 15"))
-    } else if is_standby == "t" {
-        Err(Error::unsupported("following a standby").with_hint("Connect to the primary."))
     } else if level != "logical" {
-        Err(unfit(format!("the upstream's wal_level is {level}, and must be logical"))
-            .with_hint("Run ALTER SYSTEM SET wal_level = logical there, and restart it."))
+        Err(unfit(format!("the upstream's wal_level is {level}, and must be logical")).with_hint(
+            "Run ALTER SYSTEM SET wal_level = logical there, set max_slot_wal_keep_size too, and restart it.",
+        ))
     } else if is_awaited == "t" {
         Err(awaited())
+    } else if may_emit == "f" {
+        // Only those messages show that a server which was put back has lost some DDL.
+        Err(unfit("the upstream's role must be allowed to call pg_logical_emit_message")
+            .with_hint(format!("Run {grant} there.")))
     } else {
         Ok(())
     }

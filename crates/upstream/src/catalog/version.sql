@@ -18,7 +18,7 @@ SELECT concat(count(*), ' ', sum(hashtextextended(fact, 0))) FROM (
     UNION ALL SELECT concat(attrelid, '.', attnum, '.', xmin) FROM pg_attribute WHERE attrelid = ANY (ARRAY(TABLE tree))
     UNION ALL SELECT concat(inhrelid, '.', xmin) FROM pg_inherits WHERE inhrelid = ANY (ARRAY(TABLE tree))
     UNION ALL SELECT concat(oid, (pg_identify_object(class, oid, column_number)).identity) FROM named
-    UNION ALL SELECT concat('t', oid, tgenabled) FROM pg_trigger WHERE tgrelid = ANY (ARRAY(TABLE tree)) AND NOT tgisinternal
+    UNION ALL SELECT concat('t', oid, tgenabled) FROM pg_trigger WHERE tgrelid = ANY (ARRAY(TABLE tree)) AND (NOT tgisinternal OR tgenabled <> 'O')
     UNION ALL SELECT concat('r', oid, ev_enabled) FROM pg_rewrite WHERE ev_class = ANY (ARRAY(TABLE tree))
     UNION ALL SELECT concat('s', oid) FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree)) AND relrowsecurity
     UNION ALL SELECT s::text FROM named JOIN pg_sequence s ON seqrelid = oid

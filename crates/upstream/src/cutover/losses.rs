@@ -26,10 +26,13 @@ pub enum Kind {
     Rules,
     /// Those that sessions start with.
     Settings,
+    /// Those that cannot be published.
+    Tables,
+    LargeObjects,
 }
 
 impl Kind {
-    const ALL: [Kind; 8] = [
+    const ALL: [Kind; 10] = [
         Kind::Upstream,
         Kind::Constraints,
         Kind::Defaults,
@@ -38,6 +41,8 @@ impl Kind {
         Kind::Policies,
         Kind::Rules,
         Kind::Settings,
+        Kind::Tables,
+        Kind::LargeObjects,
     ];
 
     fn word(self) -> &'static str {
@@ -50,6 +55,8 @@ impl Kind {
             Kind::Policies => "policies",
             Kind::Rules => "rules",
             Kind::Settings => "settings",
+            Kind::Tables => "tables",
+            Kind::LargeObjects => "large_objects",
         }
     }
 
@@ -77,6 +84,7 @@ impl Loss {
             Some("trigger") => Some(Kind::Triggers),
             Some("policy" | "row") => Some(Kind::Policies),
             Some("rule") => Some(Kind::Rules),
+            Some("suspension") => Some(Kind::Constraints),
             _ => None,
         };
         Loss { kind, message: format!("table {} goes without {what}", shape.name()) }

@@ -4,13 +4,14 @@
 //! it has told the log to go ahead, the applier's worker [runs](run) it. The tables become writable last, and all by
 //! one entry. Each step before that can be taken again, so if the worker dies another starts from the top.
 
+mod inventory;
 mod losses;
 mod rules;
 mod sequences;
 mod settings;
 mod statement;
 
-use weir_cluster::ApplierCommand;
+use weir_cluster::{ApplierCommand, SubscriptionDefinition};
 use weir_expr::quote_ident;
 use weir_plan::SubscriptionId;
 use weir_types::{Result, SqlState};
@@ -23,6 +24,7 @@ use crate::catalog::{ColumnShape, Dependents, Shape, qualified};
 use crate::editor::Editor;
 use crate::mirror::identity_index;
 use crate::term::{Haste, Term};
+use crate::wire::Connection;
 use crate::{Upstreams, indexes, is_passing, publication, slot, unfit};
 
 /// All that is known of an upstream table's definition.
@@ -52,9 +54,6 @@ pub async fn run(upstreams: &Upstreams, id: SubscriptionId) -> Result<()> {
         })),
     }
     let tables = tables_of(&term.editor().await?, id)?;
-    for (sequence, noted) in tables.iter().flat_map(|(_, it)| it.positions.clone()) {
-        positions.entry(sequence).or_default().get_or_insert(noted);
-    }
     for (shape, dependents) in &tables {
         indexes::build(&term, shape, &dependents.indexes).await?;
         indexes::build(&term, shape, rules::partition_keys(dependents)).await?;
@@ -62,7 +61,7 @@ pub async fn run(upstreams: &Upstreams, id: SubscriptionId) -> Result<()> {
     for are_foreign_keys in [false, true] {
         losses.extend(rules::impose(&term, &rules::of(&tables, are_foreign_keys)).await?);
     }
-    let (drawn, unknown) = sequences::survey(&term, &tables, positions).await?;
+    let (drawn, unknown) = sequences::survey(&term, &tables, positions, Kind::Sequences).await?;
     losses.extend(unknown);
     losses
         .extend(term.alter(Haste::MayWait, |it| Ok(sequences::stage(it, &tables, &drawn))).await?);
@@ -79,7 +78,7 @@ pub async fn run(upstreams: &Upstreams, id: SubscriptionId) -> Result<()> {
     term.record(ApplierCommand::Remove).await.map(drop)
 }
 
-/// Drops what the subscription has at the upstream, and reads its definitions and its sequences for the last time.
+/// Drops what the subscription has at the upstream, and reads its sequences for the last time.
 /// Names the tables that could not be given back their replica identities.
 async fn leave_upstream(term: &Term, positions: &mut Positions) -> Result<Vec<String>> {
     let (mut connection, mut busy) = (term.connect().await?, Vec::new());
@@ -88,10 +87,19 @@ async fn leave_upstream(term: &Term, positions: &mut Positions) -> Result<Vec<St
         busy = publication::remove(&mut connection, &term.definition).await?;
     }
     let mut connection = term.connect_impatiently().await?;
-    indexes::refresh(term, &mut connection).await?;
     *positions =
         sequences::read(&mut connection, &tables_of(&term.editor().await?, term.id)?).await?;
     Ok(busy)
+}
+
+/// The data that a cutover of the `published` tables would leave at the upstream.
+pub async fn unfollowed(
+    connection: &mut Connection,
+    definition: &SubscriptionDefinition,
+    published: &[Shape],
+) -> Result<Vec<String>> {
+    let losses = inventory::losses(connection, definition, published).await?;
+    Ok(losses.into_iter().map(|it| it.message).collect())
 }
 
 /// What a cutover would lose, as far as that follows from definitions, if every sequence can be read by then.

@@ -1,7 +1,7 @@
-//! The sequences that the cutover makes. None gives a value again that a row has from the upstream's.
+//! The sequences that the cutover makes. Each goes on from where the upstream's stands.
 //!
-//! Each goes on from where the upstream's stands. If that cannot be read, the columns that draw from it may tell. If
-//! they do not, it is not made at all.
+//! Only the upstream can say where that is, since rows may have been deleted, or given their ids by hand. So it is a loss
+//! if it cannot be read. The columns that draw from it then give a lower bound. If they do not, it is not made at all.
 
 use std::collections::BTreeMap;
 
@@ -25,7 +25,7 @@ pub type Positions = BTreeMap<UpstreamSequence, Option<SequenceState>>;
 #[derive(Default)]
 pub struct Draws {
     position: Option<SequenceState>,
-    /// The least and the greatest in each of its columns.
+    /// The least and the greatest in each of its columns, unless no row can be from after `position`.
     ids: Vec<i64>,
 }
 
@@ -67,39 +67,44 @@ pub async fn read(connection: &mut Connection, tables: &[Described]) -> Result<P
     Ok(positions)
 }
 
-/// Adds what the rows tell to `positions`, and gives the sequences of which too little is known as losses.
+/// Adds what has been noted, and what the rows tell, to the `positions` that have just been read. Gives the sequences
+/// of which too little is known as losses. One that can go on after its ids is a loss of the kind `unread`.
 pub async fn survey(
     term: &Term,
     tables: &[Described],
     mut positions: Positions,
+    unread: Kind,
 ) -> Result<(Surveyed, Vec<Loss>)> {
     let uses =
         || tables.iter().flat_map(|(shape, it)| it.sequences.iter().map(move |used| (shape, used)));
-    uses().for_each(|(_, used)| _ = positions.entry(used.sequence.clone()).or_default());
+    let noted = BTreeMap::from_iter(tables.iter().flat_map(|(_, it)| it.positions.clone()));
+    let is_drained = tables.iter().any(|(_, it)| it.has_last_commits);
+    for sequence in uses().map(|(_, used)| &used.sequence).chain(noted.keys()) {
+        positions.entry(sequence.clone()).or_default();
+    }
     let (mut drawn, mut losses) = (Surveyed::new(), Vec::new());
-    for (sequence, position) in positions {
-        let mut columns = Vec::new();
-        for (shape, used) in Vec::from_iter(uses().filter(|(_, used)| used.sequence == sequence)) {
-            columns.push(extremes(term, shape, used, position.is_none()).await?);
+    for (sequence, read) in positions {
+        let (position, mut columns) = (read.or(noted.get(&sequence).copied()), Vec::new());
+        if read.is_none() || !is_drained {
+            for (shape, used) in Vec::from_iter(uses().filter(|(_, it)| it.sequence == sequence)) {
+                columns.push(extremes(term, shape, used, position.is_none()).await?);
+            }
         }
         if position.is_none() {
-            let unread =
-                format!("sequence {} cannot be read at the upstream", sequence.qualified());
+            let what = format!("sequence {} cannot be read at the upstream", sequence.qualified());
             if columns.is_empty() || columns.contains(&None) || sequence.options.ends_with("CYCLE")
             {
                 losses.push(
-                    Kind::Sequences.loss(format!("{unread}, and no column tells where it stands")),
+                    Kind::Sequences.loss(format!("{what}, and no column tells where it stands")),
                 );
                 continue;
             }
-            losses.push(Loss::warning(format!(
-                "{unread}, so it goes on after the ids in its columns"
+            losses.push(unread.loss(format!(
+                "{what}, so it goes on after the ids in its columns, and may give those of deleted rows again"
             )));
         }
-        drawn.insert(
-            sequence,
-            Draws { position, ids: columns.into_iter().flatten().flatten().collect() },
-        );
+        let ids = columns.into_iter().flatten().flatten().collect();
+        drawn.insert(sequence, Draws { position, ids });
     }
     Ok((drawn, losses))
 }

@@ -1,5 +1,7 @@
 //! `DROP SUBSCRIPTION`. Until it has found that nothing would be lost, the subscription goes on as before.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -13,15 +15,15 @@ use weir_types::{Error, Notice, Position, Result, SqlState};
 
 use super::losses::{Kind, Loss, Waivers};
 use super::sequences::{self, Positions};
-use super::{rehearse, rules, tables_of};
-use crate::catalog::{self, Defaults, Dependents};
+use super::{inventory, rehearse, rules, tables_of};
+use crate::catalog::{self, Defaults, Dependents, Shape};
 use crate::driver::applier_at;
 use crate::editor::Editor;
 use crate::limits::{LOGIN_TIMEOUT, PROOF_PAUSE, READ_WAITS, RETRY_PAUSE};
 use crate::statements::warning;
 use crate::term::{Haste, Term, submit, superseded};
-use crate::wire::Server;
-use crate::{Freshness, POSTPONED, Upstreams, indexes, is_passing, unfit, upgrade};
+use crate::wire::{Connection, Server, lost};
+use crate::{Freshness, POSTPONED, Upstreams, history, indexes, is_passing, slot, unfit, upgrade};
 
 /// Asks the worker that has ended a subscription for the warnings.
 #[derive(Serialize, Deserialize)]
@@ -123,7 +125,7 @@ impl Upstreams {
         losses.extend(upgrade::unverified(&editor.draft().origin().state, id).map(doubtful_rows));
         let mut notices = Vec::from_iter(losses.iter().map(|it| warning(it.message.clone())));
         waivers.check(&losses)?;
-        losses.extend(prepare(&term, &before, was_drained).await?);
+        losses.extend(prepare(&term, &before, was_drained, &mut notices).await?);
         waivers.check(&losses)?;
         // That may have taken long.
         if was_drained {
@@ -220,7 +222,8 @@ impl Upstreams {
     /// Whether the applier's failure is one that is about to pass, since the upstream lets this worker in and is fit to be followed.
     async fn is_reachable(&self, id: SubscriptionId) -> bool {
         let state = self.0.gateway.stream().head().state.clone();
-        let Some(Subscription { definition, .. }) = state.subscriptions.get(id) else {
+        let is_stuck = |it: &Subscription| it.is_failing && it.last_error.as_deref().is_some_and(history::is_loss);
+        let Some(Subscription { definition, .. }) = state.subscriptions.get(id).filter(|it| !is_stuck(it)) else {
             return false;
         };
         let Ok(server) = Server::of(definition) else { return false };
@@ -232,7 +235,7 @@ impl Upstreams {
 fn lost_commits(subscription: &Subscription) -> Loss {
     let failure = subscription.last_error.as_ref().filter(|_| subscription.is_failing);
     Kind::Upstream.loss(format!(
-        "the tables lack any of the upstream's commits after {}, and any sequence that no column uses: {}",
+        "the tables lack any of the upstream's commits after {}, and whatever else Weir cannot ask it for, such as sequences that no column uses: {}",
         subscription.position.lsn,
         failure.map_or("it does not answer", |it| &it.message)
     ))
@@ -245,8 +248,47 @@ fn doubtful_rows(mark: &Followed) -> Loss {
     ))
 }
 
+/// Reads the definitions of an upstream whose commits have all come. Gives the data that it has beside the followed tables.
+async fn examine(
+    term: &Term,
+    subscription: &Subscription,
+    connection: &mut Connection,
+) -> Result<Vec<Loss>> {
+    // A copy of the server's disk has its history too.
+    let slot = subscription.slot.as_ref().ok_or_else(superseded)?;
+    if !slot::is_streamed(connection, &slot.name).await? {
+        return Err(lost("the server that answers is not the one that sends Weir its commits"));
+    }
+    if let Some((table, mut error)) = indexes::refresh(term, connection).await?.pop() {
+        error.message = format!("the constraints of table {table} cannot be read: {}", error.message);
+        return Err(error);
+    }
+    Defaults::refresh(term, connection).await?;
+    let published = Shape::fetch_all(connection, &term.definition).await?;
+    let catalog = term.editor().await?.catalog().clone();
+    let known = BTreeSet::from_iter(catalog.followed_by(term.id).map(|(_, it)| &it.name).chain(subscription.unreadable.keys()));
+    if published.iter().any(|it| !known.contains(&it.name())) {
+        return Err(Error::new(POSTPONED, "the upstream has just been given a new table"));
+    }
+    let mut losses = inventory::losses(connection, &term.definition, &published).await?;
+    losses.extend(inventory::undecided(connection).await?);
+    losses.extend(term.server()?.rival(&term.gateway).await.map(|rival| {
+        Kind::Upstream.loss(format!(
+            "the tables lack any commits of {}, which has been promoted beside the server that Weir follows",
+            rival.address()
+        ))
+    }));
+    Ok(losses)
+}
+
 /// Has the log keep all that the cutover needs of the upstream, which may be gone by then. Gives what it would lose.
-async fn prepare(term: &Term, subscription: &Subscription, is_drained: bool) -> Result<Vec<Loss>> {
+/// Those which the cutover itself will not name again are added to `notices`.
+async fn prepare(
+    term: &Term,
+    subscription: &Subscription,
+    is_drained: bool,
+    notices: &mut Vec<Notice>,
+) -> Result<Vec<Loss>> {
     let kept = |editor: &mut Editor| {
         for (shape, _) in tables_of(editor, term.id)? {
             if subscription.unreadable.contains_key(&shape.name()) {
@@ -255,26 +297,25 @@ async fn prepare(term: &Term, subscription: &Subscription, is_drained: bool) -> 
         }
         tables_of(editor, term.id)
     };
+    let mut losses = Vec::new();
     let ask = async {
         // The upstream's tables may be locked, to keep writers out.
         let mut connection = term.connect_impatiently().await?;
-        if let Some((table, mut error)) =
-            indexes::refresh(term, &mut connection).await?.pop().filter(|_| is_drained)
-        {
-            error.message =
-                format!("the constraints of table {table} cannot be read: {}", error.message);
-            return Err(error);
+        // Otherwise its definitions may not be those of the rows that are here.
+        if is_drained {
+            losses = examine(term, subscription, &mut connection).await?;
         }
-        Defaults::refresh(term, &mut connection).await?;
         let mut editor = term.editor().await?;
-        sequences::read(
-            &mut connection,
-            &Guard::default().run_blocking(|| kept(&mut editor)).await?,
-        )
-        .await
+        let tables = Guard::default().run_blocking(|| kept(&mut editor)).await?;
+        if tables.is_empty() {
+            // A subscription that leaves no table takes over from nothing.
+            losses.clear();
+        }
+        sequences::read(&mut connection, &tables).await
     };
     let positions =
         ask.await.or_else(|error| if is_drained { Err(error) } else { Ok(Positions::new()) })?;
+    notices.extend(losses.iter().map(|it| warning(it.message.clone())));
     let known = Vec::from_iter(
         positions.iter().filter_map(|(it, position)| Some((it.clone(), (*position)?))),
     );
@@ -282,8 +323,9 @@ async fn prepare(term: &Term, subscription: &Subscription, is_drained: bool) -> 
         let (mut known, mut tables) = (known.clone(), tables_of(editor, term.id)?);
         tables.retain(|(shape, _)| !subscription.unreadable.contains_key(&shape.name()));
         for (shape, dependents) in tables {
-            let dependents =
-                Dependents { positions: std::mem::take(&mut known), ..dependents }.encode();
+            let positions = std::mem::take(&mut known);
+            let has_last_commits = is_drained && !positions.is_empty();
+            let dependents = Dependents { positions, has_last_commits, ..dependents }.encode();
             let table = editor.table(&shape)?;
             if let Some(mark) = table.followed.as_deref().filter(|it| it.dependents != dependents) {
                 editor.mark(&table, Some(Followed { dependents, ..mark.clone() }));
@@ -295,7 +337,9 @@ async fn prepare(term: &Term, subscription: &Subscription, is_drained: bool) -> 
 
     let mut editor = term.editor().await?;
     let tables = Guard::default().run_blocking(|| kept(&mut editor)).await?;
-    let (drawn, mut losses) = sequences::survey(term, &tables, positions).await?;
+    let unread = if is_drained { Kind::Sequences } else { Kind::Upstream };
+    let (drawn, unknown) = sequences::survey(term, &tables, positions, unread).await?;
+    losses.extend(unknown);
     losses.extend(
         Guard::default().run_blocking(|| rehearse(editor.clone(), term, &tables, &drawn)).await?,
     );

@@ -5,6 +5,7 @@
 mod certificate;
 mod login;
 mod options;
+mod primary;
 mod server;
 mod tls;
 
@@ -16,7 +17,8 @@ use weir_net::Socket;
 use weir_types::{Error, Result, SqlState};
 
 pub use self::options::ConnectionOptions;
-pub use self::server::{Choice, Server};
+pub use self::primary::{Choice, History, Primary};
+pub use self::server::Server;
 use crate::limits::SILENCE_TIMEOUT;
 
 const HEADER_BYTES: usize = 5;

@@ -1,7 +1,6 @@
 //! A connection string, and the connections that are made from it. No error here quotes the string.
 
 use std::fmt;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -12,13 +11,14 @@ use weir_net::{Address, Socket};
 use weir_txn::Gateway;
 use weir_types::{Error, Result, SqlState};
 
+use super::primary::{Choice, History};
 use super::options::{ConnectionOptions, invalid};
 use super::tls::Encryption;
 use super::{Connection, login};
 use crate::limits::{LOGIN_TIMEOUT, message_bytes};
 
 const POSTGRES_PORT: u16 = 5432;
-const FAILED: &str = "could not connect to the upstream: ";
+pub(super) const FAILED: &str = "could not connect to the upstream: ";
 
 /// Values are printed as Weir reads them, names are qualified, and no default of the role or the database gets in the way.
 /// The timeouts have the upstream take back the locks, snapshots and slots of a worker that is paused or cut off.
@@ -78,20 +78,30 @@ const LIMITED_OPTIONS: [(&str, &[&str]); 20] = [
 
 /// What a connection is for.
 #[derive(Clone, Copy)]
-struct Mode<'a> {
+pub(super) struct Mode<'a> {
     replication: Option<&'a str>,
     /// The settings that are left as the upstream has them.
     kept: &'a [&'a str],
 }
 
-/// Which of several hosts has been found to be the primary. The connections that share one all go there.
-pub type Choice = Arc<OnceLock<Address>>;
+impl Mode<'_> {
+    pub const QUERIES: Self = Mode { replication: None, kept: &[] };
+    pub const LOGICAL: Self = Mode { replication: Some("database"), kept: &[] };
+    const PHYSICAL: Self = Mode { replication: Some("true"), kept: &[] };
+
+    /// Whether such a connection has a database, and so takes SQL.
+    pub fn takes_sql(self) -> bool {
+        self.replication != Mode::PHYSICAL.replication
+    }
+}
 
 /// A database of a PostgreSQL server, and how to log in to it. It prints without its password.
 pub struct Server {
     /// The name and the address of each host that may be the primary, in the order in which they are tried.
-    hosts: Vec<(String, Address)>,
+    pub(super) hosts: Vec<(String, Address)>,
     pub(crate) choice: Choice,
+    /// The history that is being followed, if any is. No connection is made to a server with another.
+    pub(crate) followed: Option<History>,
     user: String,
     password: Option<String>,
     database: String,
@@ -143,6 +153,7 @@ impl Server {
         let server = Server {
             hosts,
             choice: Choice::default(),
+            followed: None,
             password: options.take("password"),
             database: options.take("dbname").unwrap_or_else(|| user.clone()),
             user,
@@ -158,12 +169,12 @@ impl Server {
 
     /// A connection for queries.
     pub(crate) async fn connect(&self, gateway: &Gateway) -> Result<Connection> {
-        self.open(gateway, Mode { replication: None, kept: &[] }).await
+        self.open(gateway, Mode::QUERIES).await
     }
 
     /// A connection for the commands of logical replication.
     pub(crate) async fn connect_for_replication(&self, gateway: &Gateway) -> Result<Connection> {
-        self.open(gateway, Mode { replication: Some("database"), kept: &[] }).await
+        self.open(gateway, Mode::LOGICAL).await
     }
 
     /// A connection that shows the upstream's own values of the settings that are `kept`.
@@ -172,7 +183,7 @@ impl Server {
         gateway: &Gateway,
         kept: &[&str],
     ) -> Result<Connection> {
-        self.open(gateway, Mode { replication: None, kept }).await
+        self.open(gateway, Mode { kept, ..Mode::QUERIES }).await
     }
 
     /// The same, but no role's or database's setting applies to it. It takes only `SHOW` and the commands of physical replication.
@@ -181,39 +192,11 @@ impl Server {
         gateway: &Gateway,
         kept: &[&str],
     ) -> Result<Connection> {
-        self.open(gateway, Mode { replication: Some("true"), kept }).await
+        self.open(gateway, Mode { kept, ..Mode::PHYSICAL }).await
     }
 
-    async fn open(&self, gateway: &Gateway, mode: Mode<'_>) -> Result<Connection> {
-        let is_candidate =
-            |it: &&(String, Address)| self.choice.get().is_none_or(|chosen| *chosen == it.1);
-        let mut failures = Vec::new();
-        for host in self.hosts.iter().filter(is_candidate) {
-            let open = async {
-                let mut connection = self.open_at(host, gateway, mode).await?;
-                if self.hosts.len() > 1 && connection.values("SHOW in_hot_standby").await? == ["on"]
-                {
-                    return Err(failed("it is a standby"));
-                }
-                Ok(connection)
-            };
-            match open.await {
-                Ok(connection) if *self.choice.get_or_init(|| host.1.clone()) == host.1 => {
-                    return Ok(connection);
-                }
-                Ok(_) => {}
-                Err(error) if self.hosts.len() == 1 => return Err(error),
-                Err(error) => failures.push(format!(
-                    "{}: {}",
-                    host.1,
-                    error.message.trim_start_matches(FAILED)
-                )),
-            }
-        }
-        Err(failed(failures.join("; ")))
-    }
-
-    async fn open_at(
+    /// A connection to whichever server is at a host now.
+    pub(super) async fn open_at(
         &self,
         (host, address): &(String, Address),
         gateway: &Gateway,
@@ -293,7 +276,7 @@ fn hosts(options: &mut ConnectionOptions) -> Result<Vec<(String, Address)>> {
     hosts.into_iter().zip(ports.iter().cycle()).map(located).collect()
 }
 
-fn failed(cause: impl fmt::Display) -> Error {
+pub(super) fn failed(cause: impl fmt::Display) -> Error {
     Error::new(SqlState::CONNECTION_FAILURE, format!("{FAILED}{cause}"))
 }
 

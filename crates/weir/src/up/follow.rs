@@ -18,7 +18,7 @@ const FOLLOWED_FILE: &str = "followed";
 const OWN_TABLES: &str =
     "SELECT FROM pg_tables WHERE schemaname NOT IN ('pg_catalog', 'information_schema') LIMIT 1";
 const POLL: Duration = Duration::from_millis(200);
-const STATUS: &str = "SELECT upstream, state, tables, rows_copied, rows_expected, lacking_collations FROM weir_subscriptions WHERE name = 'upstream'";
+const STATUS: &str = "SELECT upstream, publications, state, tables, rows_copied, rows_expected, lacking_collations FROM weir_subscriptions WHERE name = 'upstream'";
 
 #[derive(clap::Args)]
 pub struct Follow {
@@ -46,7 +46,7 @@ impl Follow {
         Ok(Some((connection, server.to_string())))
     }
 
-    /// Makes the subscription through the worker at `port`, unless the cluster has it or has had it.
+    /// Makes the subscription through the worker at `port`, unless the cluster has had it. One that it has gets these options.
     pub async fn start(&self, port: u16, folder: &Folder) -> Result<()> {
         let Some((connection, shown)) = self.upstream()? else { return Ok(()) };
         let (client, watcher) = (connect(port).await?, connect(port).await?);
@@ -54,6 +54,14 @@ impl Follow {
         if let Some(row) = watcher.query_opt(STATUS, &[]).await? {
             let other: &str = row.get("upstream");
             ensure!(other == shown, "this cluster follows {other}. Choose another --dir");
+            let followed: Vec<&str> = row.get("publications");
+            ensure!(
+                self.publication.as_ref().is_none_or(|it| followed == [it]),
+                "this cluster follows publication {}. Choose another --dir",
+                followed.join(", ")
+            );
+            let reconnect = format!("ALTER SUBSCRIPTION {NAME} CONNECTION {}", literal(&connection));
+            client.batch_execute(&reconnect).await.map_err(explain).context("cannot follow by this URL")?;
             if let Some(collation) = &collation {
                 let alter = format!("ALTER SUBSCRIPTION {NAME} SET ({collation})");
                 client.batch_execute(&alter).await.map_err(explain)?;
