@@ -46,7 +46,7 @@ class Postgres:
         )
 
     def start(self) -> None:
-        flags = ["-h", "127.0.0.1", "-p", str(self.port), "-k", ""]
+        flags = ["-h", "127.0.0.1", "-p", str(self.port), "-k", "", "--max_slot_wal_keep_size=10GB"]
         self.process = self.spawn("postgres", *flags, "--wal_level=logical", "--fsync=off", "--timezone=UTC")
         assert eventually(self.is_ready, 60), "PostgreSQL did not start"
 

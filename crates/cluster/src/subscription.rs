@@ -371,7 +371,10 @@ mod tests {
     fn advance(term: u64, lsns: [u64; 2]) -> SubscriptionCommand {
         let [from, to] = lsns.map(|lsn| UpstreamPosition { lsn: Lsn(lsn), changes: 0 });
         let (last_commit, as_of, unreadable, last_write) = Default::default();
-        InTerm(term, ApplierCommand::Advance { from, to, last_commit, as_of, unreadable, last_write })
+        InTerm(
+            term,
+            ApplierCommand::Advance { from, to, last_commit, as_of, unreadable, last_write },
+        )
     }
 
     #[test]

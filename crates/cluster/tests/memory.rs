@@ -22,6 +22,7 @@ fn table(number: u32) -> [Edit; 2] {
         on_commit: Default::default(),
         first_id: None,
         default_collation: Default::default(),
+        row_security: Default::default(),
     };
     [table.into(), Index::new(primary, id, vec![0]).into()]
 }

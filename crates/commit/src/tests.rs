@@ -53,6 +53,7 @@ pub(crate) fn table(id: TableId, primary: IndexId) -> Table {
         on_commit: Default::default(),
         first_id: None,
         default_collation: Default::default(),
+        row_security: Default::default(),
     }
 }
 

@@ -70,6 +70,7 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         on_commit: Default::default(),
         first_id: None,
         default_collation: Default::default(),
+        row_security: Default::default(),
     };
     let (name, columns) = ("t_pkey".into(), vec![0]);
     let primary = Index {

@@ -52,6 +52,37 @@ pub struct DefaultCollation {
     pub is_ascii: bool,
     /// What Weir lacks of it.
     pub foreign: Option<Arc<Foreign>>,
+    /// That of its database.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub encoding: Encoding,
+}
+
+/// The encoding that text has at an upstream. Of two, the one that rules out more is the greater.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Encoding {
+    /// Weir's own.
+    #[default]
+    Utf8,
+    /// Another, but the table's owner has asked for Weir's.
+    GivenUp,
+    /// The one with this name, in which the same characters have other bytes.
+    Converted(String),
+    /// `SQL_ASCII`, in which each byte is a character.
+    Bytes,
+}
+
+/// Whether policies guard the rows of a table at its upstream. Weir has none, so it refuses the roles that they would bind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RowSecurity {
+    /// They do not.
+    #[default]
+    Off,
+    /// They bind all but superusers and its owner.
+    On,
+    /// They bind its owner too.
+    Forced,
+    /// They do, but its owner in Weir has given them up.
+    GivenUp,
 }
 
 impl DefaultCollation {
@@ -67,7 +98,8 @@ impl DefaultCollation {
     /// That of a statement which reads tables with both.
     pub fn and(&self, other: &DefaultCollation) -> DefaultCollation {
         let foreign = self.foreign.clone().max(other.foreign.clone());
-        DefaultCollation { is_ascii: self.is_ascii && other.is_ascii, foreign }
+        let encoding = (&self.encoding).max(&other.encoding).clone();
+        DefaultCollation { is_ascii: self.is_ascii && other.is_ascii, foreign, encoding }
     }
 }
 
@@ -79,6 +111,12 @@ impl Table {
         let has_citext = self.visible_columns().any(|(_, it)| it.ty.any_scalar(&is_citext));
         let all = columns.chain([&self.default_collation.foreign]).flatten().map(|it| &**it);
         all.filter(move |it| has_citext || !it.is_only_for_citext())
+    }
+
+    /// Whether its [row security](RowSecurity) keeps out a role that is no superuser, and that may or may not be its owner.
+    pub fn keeps_out(&self, is_owner: impl FnOnce() -> bool) -> bool {
+        self.row_security == RowSecurity::Forced
+            || self.row_security == RowSecurity::On && !is_owner()
     }
 
     /// Has all its text go by Weir's own order, cases and classes. The marks of types stay.

@@ -59,7 +59,7 @@ pub use definition::{Definition, Names};
 pub use domain::Domain;
 pub use fill::{Fill, FillSource};
 pub use followed::{Followed, SubscriptionId};
-pub use foreign::{DefaultCollation, Foreign};
+pub use foreign::{DefaultCollation, Encoding, Foreign, RowSecurity};
 pub use index::{Index, IndexClauses, Partial};
 pub use learned::LearnedRead;
 pub use lookup::{

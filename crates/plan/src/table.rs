@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use weir_expr::Expr;
 use weir_types::{IndexId, PackedRow, Row, TableId, Value};
 
-use crate::{Belonging, Column, DefaultCollation, Definition, Derivation, Followed};
+use crate::{Belonging, Column, DefaultCollation, Definition, Derivation, Followed, RowSecurity};
 
 /// A table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,9 @@ pub struct Table {
     /// That of the database which it comes from, if that is an upstream's.
     #[serde(default, with = "weir_format::Since::<4>")]
     pub default_collation: DefaultCollation,
+    /// That of the upstream's table which it comes from.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub row_security: RowSecurity,
 }
 
 /// The `ON COMMIT` of a table.
@@ -99,6 +102,7 @@ impl Table {
             on_commit: Default::default(),
             first_id: None,
             default_collation: Default::default(),
+            row_security: RowSecurity::Off,
         }
     }
 

@@ -6,7 +6,9 @@ use weir_plan::{DefaultCollation, Foreign};
 
 fn lacks_citext(is_ascii: bool, lacks_order: bool, lacks_cases: bool) -> bool {
     let mark = Foreign::Collation { lacks_order, lacks_cases, is_default: true, name: "x".into() };
-    DefaultCollation { is_ascii, foreign: Some(Arc::new(mark)) }.lacks_citext().is_some()
+    DefaultCollation { is_ascii, foreign: Some(Arc::new(mark)), ..Default::default() }
+        .lacks_citext()
+        .is_some()
 }
 
 #[test]

@@ -8,11 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_plan::{
     Catalog, ConflictAction, LockMode, NamespaceId, Object, ObjectId, Privilege, Role, RoleId, View,
 };
-use weir_types::{Result, TableId};
+use weir_types::{Error, Result, SqlState, TableId};
 
 use crate::ast::bail;
 use crate::ddl::acting_owner;
 use crate::{Effect, Statement, SystemTable};
+
+const ROW_SECURITY: &str = "It has row security at its upstream, which Weir lacks. Read it through a superuser's view, \
+    or give up its policies by ALTER TABLE ... DISABLE ROW LEVEL SECURITY.";
 
 /// The privileges that one statement takes.
 #[derive(Clone, Debug, Default)]
@@ -186,7 +189,10 @@ impl Needs {
             }
             Some(object) => {
                 let object = catalog.counterpart(object, bound);
-                bail!(INSUFFICIENT_PRIVILEGE, "permission denied for {}", describe(object, catalog))
+                let message = format!("permission denied for {}", describe(object, catalog));
+                let mut error = Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message);
+                error.hint = catalog.hides_rows(role, object).then(|| ROW_SECURITY.to_owned());
+                Err(error)
             }
             None => Ok(()),
         }

@@ -134,7 +134,9 @@ impl SubscriptionStatement {
     pub fn tag(&self) -> &'static str {
         match self {
             Self::Create { .. } => "CREATE SUBSCRIPTION",
-            Self::Alter { .. } | Self::SetCollation { .. } | Self::CopyAgain { .. } => "ALTER SUBSCRIPTION",
+            Self::Alter { .. } | Self::SetCollation { .. } | Self::CopyAgain { .. } => {
+                "ALTER SUBSCRIPTION"
+            }
             Self::Drop { .. } => "DROP SUBSCRIPTION",
         }
     }
@@ -230,7 +232,7 @@ fn essence<'a>(table: &'a Table, catalog: &'a Catalog) -> impl PartialEq + 'a {
     (
         (name_of(table.belongs.schema), &table.name, table.checks.len(), table.foreign_keys.len()),
         Vec::from_iter(table.visible_columns().map(plain)),
-        &table.default_collation,
+        (table.default_collation.is_ascii, &table.default_collation.foreign),
         Vec::from_iter(enums.map(|it| (name_of(NamespaceId(it.schema)), &it.name, &it.labels))),
         Vec::from_iter(keys.map(|index| &index.name)),
     )

@@ -122,7 +122,9 @@ impl Upstreams {
         let primary = Term::join(self, id, &known).server()?.best_primary(&self.0.gateway).await?;
         let (mut term, step) = Term::claim(self, id, false).await?;
         let (subscription, history) = (subscription_at(&step)?, primary.history);
-        if (&subscription.definition.connection, &subscription.slot) != (&known.definition.connection, &known.slot) {
+        if (&subscription.definition.connection, &subscription.slot)
+            != (&known.definition.connection, &known.slot)
+        {
             return Err(superseded());
         }
         term.choice = Arc::new(primary.into());

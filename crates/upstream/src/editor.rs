@@ -13,7 +13,7 @@ use weir_txn::schema::phases::{Phases, difference};
 use weir_types::datetime::Zone;
 use weir_types::{Result, TableId, panics};
 
-use crate::catalog::{Shape, qualified};
+use crate::catalog::{Defaults, Shape, qualified};
 use crate::unfit;
 
 /// A draft of the catalog, as the owner of a subscription sees it.
@@ -39,8 +39,11 @@ pub fn path_of(definition: &SubscriptionDefinition, catalog: &Catalog) -> Search
 
 /// `sql` as a statement that runs in `path`.
 pub fn request(sql: &str, path: &SearchPath, catalog: &Catalog) -> Result<Request> {
-    let statement =
-        WaitingStatement { text: sql.to_owned(), zone: Zone::default(), path: path.clone() };
+    request_in(Zone::default(), sql, path, catalog)
+}
+
+fn request_in(zone: Zone, sql: &str, path: &SearchPath, catalog: &Catalog) -> Result<Request> {
+    let statement = WaitingStatement { text: sql.to_owned(), zone, path: path.clone() };
     let request = Request::of(&statement, catalog)?;
     Ok(Request { statement: Some(statement), ..request })
 }
@@ -61,9 +64,20 @@ impl Editor {
 
     /// Stages one statement. If it fails, nothing has changed.
     pub fn run(&mut self, sql: &str) -> Result<()> {
+        self.run_in(Zone::default(), sql)
+    }
+
+    /// The same in the time zone of the sessions at the upstream of `table`, for a check or a default that may depend on it.
+    pub fn run_as_upstream(&mut self, table: &Table, sql: &str) -> Result<()> {
+        let state = &self.draft.origin().state;
+        let defaults = table.followed.as_ref().and_then(|it| Defaults::of(state, it.subscription));
+        self.run_in(defaults.unwrap_or_default().zone(), sql)
+    }
+
+    fn run_in(&mut self, zone: Zone, sql: &str) -> Result<()> {
         let mut next = self.draft.clone();
         let staged = panics::contain(|| {
-            let ddl = request(sql, &self.path, self.catalog())?.ddl.by_subscription();
+            let ddl = request_in(zone, sql, &self.path, self.catalog())?.ddl.by_subscription();
             next.stage(&ddl, self.draft.origin().entry.time)
         });
         if let Err(mut error) = staged {
@@ -119,6 +133,11 @@ impl Editor {
     /// Gives a table other [marks](crate::marks), and binds its views again.
     pub fn remark(&mut self, table: Table) -> Result<()> {
         self.draft.remark(table)
+    }
+
+    /// Has the views of some columns of `table` read their `heirs` instead, as far as they can.
+    pub fn pass_columns(&mut self, table: TableId, heirs: &[(usize, usize)]) -> Result<()> {
+        self.draft.pass_columns(table, heirs)
     }
 
     /// Empties `tables`. Nothing else may be staged with that.

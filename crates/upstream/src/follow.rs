@@ -24,7 +24,7 @@ use crate::snapshot::Snapshot;
 use crate::term::{self, Term};
 use crate::upgrade::Comparisons;
 use crate::wire::{Connection, History};
-use crate::{Waiter, copy, history, indexes, publication, unfit, watchdog};
+use crate::{Waiter, copy, history, indexes, publication, unfit, upgrade, watchdog};
 
 /// A shorter sleep would take as long as this all the same.
 const TIMER_TICK: Duration = Duration::from_millis(1);
@@ -72,6 +72,7 @@ pub async fn follow(
 }
 
 async fn start(term: &Term, subscription: &Subscription, history: History) -> Result<Applier> {
+    upgrade::doubt_keys(term).await?;
     let mut connection = term.connect().await?;
     catalog::check_server(&mut connection).await?;
     let mut replication = term.connect_for_replication().await?;
@@ -111,7 +112,8 @@ async fn start(term: &Term, subscription: &Subscription, history: History) -> Re
         Applier::new(term, feed, position, Tables::new(Scope::AllBut(BTreeSet::new()), unreadable))
             .await?;
     if kept.is_some() {
-        (applier.as_of, applier.last_write) = (subscription.as_of, history::last_write(subscription));
+        (applier.as_of, applier.last_write) =
+            (subscription.as_of, history::last_write(subscription));
     }
     Ok(applier)
 }

@@ -70,8 +70,17 @@ pub async fn check(
     } else if history.1 != timeline {
         match fork(replication, timeline, history.1).await? {
             Some(fork) if fork > written => Ok(Some("the upstream is on a new timeline")),
-            Some(fork) => Err(loss(term, &format!("its timeline {} began at {fork}, and Weir has rows from {written}", history.1))),
-            None => Err(loss(term, &format!("its timeline {} does not follow from timeline {timeline}", history.1))),
+            Some(fork) => Err(loss(
+                term,
+                &format!(
+                    "its timeline {} began at {fork}, and Weir has rows from {written}",
+                    history.1
+                ),
+            )),
+            None => Err(loss(
+                term,
+                &format!("its timeline {} does not follow from timeline {timeline}", history.1),
+            )),
         }
     } else if end <= written {
         Err(loss(term, GONE_BACK))
@@ -83,7 +92,8 @@ pub async fn check(
 /// Whether any table that can be read comes from the database with this `oid`, or none is known not to.
 async fn has_tables_from(term: &Term, oid: &str) -> Result<bool> {
     let state = term.gateway.latest().await?.state.clone();
-    let is_listed = |name| state.subscriptions.get(term.id).is_some_and(|it| it.unreadable.contains_key(name));
+    let is_listed =
+        |name| state.subscriptions.get(term.id).is_some_and(|it| it.unreadable.contains_key(name));
     let whole = state.catalog.followed_by(term.id).find(|(_, it)| !is_listed(&it.name));
     let shape = whole.map(|(_, mark)| Shape::of(mark)).transpose()?;
     Ok(shape.is_none_or(|it| it.server.split_once('.').is_none_or(|(_, own)| own == oid)))

@@ -85,6 +85,8 @@ pub const BYTE_FUEL: u64 = 8;
 pub const CHANGE_BYTES: usize = 128;
 /// The fewest and the most rows that are looked up together.
 pub const LOOKAHEAD_ROWS: (usize, usize) = (4, 2048);
+/// In one commit, the search for a table's rows that have no key passes over at most so many [batches](batch_bytes).
+pub const SEARCHED_BATCHES: usize = 2;
 /// An applier or a copy holds about so many [batches](batch_bytes) at once, in one form or another.
 pub const BATCHES_HELD: usize = 8;
 

@@ -1,4 +1,5 @@
-//! Marks the text of followed tables with the collations and the types that Weir [lacks](Foreign).
+//! Marks the text of followed tables with the collations, the types and the encoding that Weir [lacks](Foreign), and
+//! the tables with their row security.
 //!
 //! A table's marks follow from its recorded [`Shape`], and from whether its subscription asks for collation `C`. The applier
 //! brings them up to date before it proves any read fresh. They outlast the subscription.
@@ -9,7 +10,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use tokio::time::timeout;
 use weir_cluster::{ClusterState, FORMAT_AFTER_0_3};
-use weir_plan::{Catalog, DefaultCollation, Foreign, SubscriptionId, Table};
+use weir_plan::{Catalog, DefaultCollation, Encoding, Foreign, RowSecurity, SubscriptionId, Table};
 use weir_txn::{Gateway, follow};
 use weir_types::{Result, Type};
 
@@ -38,7 +39,12 @@ pub fn default_of(shape: &Shape) -> DefaultCollation {
         Arc::new(Foreign::Collation { lacks_order, lacks_cases, is_default: true, name })
     };
     let foreign = of_locale(shape.locale.as_ref(), true).or_else(|| ascii.map(for_citext));
-    DefaultCollation { is_ascii: ascii.is_some(), foreign }
+    let encoding = match shape.encoding.as_deref() {
+        None | Some("UTF8") => Encoding::Utf8,
+        Some("SQL_ASCII") => Encoding::Bytes,
+        Some(name) => Encoding::Converted(name.to_owned()),
+    };
+    DefaultCollation { is_ascii: ascii.is_some(), foreign, encoding }
 }
 
 fn of_column(column: &ColumnShape, shape: &Shape) -> Option<Arc<Foreign>> {
@@ -53,8 +59,8 @@ fn of_column(column: &ColumnShape, shape: &Shape) -> Option<Arc<Foreign>> {
 }
 
 /// `table`, which matches `shape`, with the marks that it is to have.
-fn marked(table: &Table, shape: &Shape, asks_for_c: bool) -> Table {
-    let mut table = table.clone();
+fn marked(old: &Table, shape: &Shape, asks_for_c: bool) -> Table {
+    let mut table = old.clone();
     for column in &shape.columns {
         if let Some(number) = table.column_named(&column.name) {
             let own = &mut table.columns[number];
@@ -67,17 +73,35 @@ fn marked(table: &Table, shape: &Shape, asks_for_c: bool) -> Table {
         }
     }
     table.default_collation = default_of(shape);
+    if old.default_collation.encoding == Encoding::GivenUp {
+        table.default_collation.encoding = Encoding::GivenUp;
+    }
+    table.row_security = match shape.row_security.unwrap_or_else(|| recorded_row_security(old)) {
+        RowSecurity::Off => RowSecurity::Off,
+        _ if old.row_security == RowSecurity::GivenUp => RowSecurity::GivenUp,
+        theirs => theirs,
+    };
     if asks_for_c {
         table.forget_collations();
     }
     table
 }
 
+/// That of a table whose shape does not tell.
+fn recorded_row_security(table: &Table) -> RowSecurity {
+    let things = table.followed.iter().flat_map(|it| Dependents::of(it).left_behind);
+    let mut kinds = things.map(|it| it.starts_with("policy ") || it == "row security");
+    if kinds.any(|it| it) { RowSecurity::Forced } else { RowSecurity::Off }
+}
+
 /// `table` with other marks, if it is to have those in `state`.
 fn mended(table: &Table, shape: &Shape, id: SubscriptionId, state: &ClusterState) -> Option<Table> {
     let asks_for_c = state.subscriptions.get(id).is_some_and(|it| it.definition.asks_for_c);
-    Some(marked(table, shape, asks_for_c))
-        .filter(|it| state.format.0 >= FORMAT_AFTER_0_3 && it != table)
+    let mut new = marked(table, shape, asks_for_c);
+    if state.format.0 < 5 {
+        (new.row_security, new.default_collation.encoding) = Default::default();
+    }
+    (state.format.0 >= FORMAT_AFTER_0_3 && new != *table).then_some(new)
 }
 
 /// Stages the marks of the table that has been made to match `shape`, for the subscription `id`.
@@ -117,19 +141,23 @@ pub async fn update(term: &Term) -> Result<()> {
     Ok(())
 }
 
-/// Whether the table of `shape` is to have any mark.
-pub fn are_needed(shape: &Shape) -> bool {
+/// The first format that can record all the marks of the table of `shape`, if it is to have any.
+pub fn format_for(shape: &Shape) -> Option<u32> {
     let has_own = |it: &ColumnShape| {
         (it.becomes_text() || it.collation.is_some()) && of_column(it, shape).is_some()
     };
-    default_of(shape).foreign.is_some() || shape.columns.iter().any(has_own)
+    let default = default_of(shape);
+    if default.encoding != Encoding::Utf8 || shape.row_security != Some(RowSecurity::Off) {
+        return Some(5);
+    }
+    (default.foreign.is_some() || shape.columns.iter().any(has_own)).then_some(FORMAT_AFTER_0_3)
 }
 
-/// Fails unless the cluster can record marks. A new one can in a moment.
-pub async fn await_format(gateway: &Gateway) -> Result<()> {
-    let raised = follow::until(gateway.stream(), |step| step.state.format.0 >= FORMAT_AFTER_0_3);
+/// Fails unless the cluster has that `format`. A new one does in a moment.
+pub async fn await_format(gateway: &Gateway, format: u32) -> Result<()> {
+    let raised = follow::until(gateway.stream(), |step| step.state.format.0 >= format);
     let too_old = |_| {
-        unfit("the cluster cannot yet record which collations and types of the upstream Weir lacks")
+        unfit("the cluster cannot yet record which collations, types and policies of the upstream Weir lacks")
             .with_hint("Finish upgrading its nodes first.")
     };
     timeout(LOCK_WAIT, raised).await.map_err(too_old)?.map(drop)

@@ -14,8 +14,14 @@ use crate::{enums, marks, unfit};
 /// A column of an old shape, and the one that it becomes.
 type Kept<'a> = (&'a ColumnShape, &'a ColumnShape);
 
-/// So many columns are nearly always enough to find a row that has no key.
-const MAX_IDENTITY_COLUMNS: usize = 16;
+/// Whether a table's new columns are made after its old ones have gone, or beside them.
+enum Way {
+    InPlace,
+    Beside,
+}
+
+/// The most that an index can have. They are nearly always enough to find a row that has no key.
+const MAX_IDENTITY_COLUMNS: usize = 32;
 
 /// The name of the index by which a table's changed rows are found, if that is not its primary key.
 pub fn identity_index(shape: &Shape) -> String {
@@ -117,15 +123,21 @@ pub fn rebuild(
             };
             let in_the_way =
                 shape.columns.iter().position(|it| it.inputs().iter().any(is_mistyped));
-            let mut attempt = |by_name_first, most| {
+            let mut attempt = |by_name_first, most, way| {
                 let mut kept = kept_columns((&old, &had), (shape, dependents), by_name_first);
                 kept.truncate(most);
-                editor.attempt(|editor| reshape(editor, (&old, shape), &kept, dependents))
+                editor.attempt(|editor| match way {
+                    Way::InPlace => reshape(editor, (&old, shape), &kept, dependents),
+                    Way::Beside => reshape_beside(editor, (&old, shape), &kept, dependents),
+                })
             };
-            if in_the_way.is_none_or(|first| attempt(false, first).is_err()) {
+            if in_the_way.is_none_or(|first| attempt(false, first, Way::InPlace).is_err()) {
                 // If a view needs a column that is gone, one that has taken its name may serve.
                 let all = shape.columns.len();
-                attempt(false, all).or_else(|error| attempt(true, all).map_err(|_| error))?
+                attempt(false, all, Way::InPlace).or_else(|error| {
+                    let by_name = attempt(true, all, Way::InPlace);
+                    by_name.or_else(|_| attempt(false, all, Way::Beside)).map_err(|_| error)
+                })?
             }
         }
         None => {
@@ -154,7 +166,7 @@ pub fn rebuild(
     let table = editor.table(shape)?;
     if let Some(columns) = identity_columns(shape, &table) {
         if columns.is_empty() {
-            return Err(unfit("it has neither a key nor a column that can be indexed"));
+            return Err(unfit("it has no columns"));
         }
         free_index_name(editor, &shape.schema, &identity_index(shape))?;
         editor.run(&format!("CREATE INDEX {} ON {name} ({columns})", identity_index(shape)))?;
@@ -360,6 +372,37 @@ fn reshape(
     name_primary_key(editor, new)
 }
 
+/// The same, for a table with a column that views need, and whose heir is in another place. Both exist for a moment.
+fn reshape_beside(
+    editor: &mut Editor,
+    (old, new): (&Shape, &Shape),
+    kept: &[Kept],
+    dependents: &Dependents,
+) -> Result<()> {
+    let (alter, mut rest) = (format!("ALTER TABLE {}", new.name()), old.clone());
+    let is_kept = |it: &ColumnShape| kept.iter().any(|(was, _)| was.number == it.number);
+    let gone = Vec::from_iter(rest.columns.extract_if(.., |it| !is_kept(it)));
+    let passing = |was: &ColumnShape| format!("weir_replaced_{}", was.number);
+    for was in &gone {
+        editor.run(&format!(
+            "{alter} RENAME COLUMN {} TO {}",
+            quote_ident(&was.name),
+            passing(was)
+        ))?;
+    }
+    reshape(editor, (&rest, new), kept, dependents)?;
+    let table = editor.table(new)?;
+    let heirs = gone.iter().filter_map(|was| {
+        let itself = new.column(was.number).filter(|_| new.is_same_table(old));
+        let heir = table.column_named(&itself.unwrap_or(was).name)?;
+        Some((table.column_named(&passing(was))?, heir))
+    });
+    editor.pass_columns(table.id, &Vec::from_iter(heirs))?;
+    let mut generated_first = gone.iter().sorted_by_key(|it| !it.is_generated);
+    generated_first
+        .try_for_each(|was| editor.run(&format!("{alter} DROP COLUMN {} CASCADE", passing(was))))
+}
+
 /// The first columns of `new`, each with the one of `old` that it can be made from: itself, or else one that had its name.
 fn kept_columns<'a>(
     (old, had): (&'a Shape, &Dependents),
@@ -421,8 +464,12 @@ fn identity_columns(shape: &Shape, table: &Table) -> Option<String> {
         Identity::Key(numbers) => Some(column_list(shape, numbers)),
         Identity::WholeRow => {
             let columns = table.visible_columns().map(|(_, column)| column);
-            let usable = columns.filter(|it| it.generated.is_none() && it.ty.has_equality());
-            Some(usable.take(MAX_IDENTITY_COLUMNS).map(|it| quote_ident(&it.name)).join(", "))
+            let key = |it: &Column| match it.ty.has_equality() {
+                true => quote_ident(&it.name).to_string(),
+                false => format!("md5({}::text)", quote_ident(&it.name)),
+            };
+            let usable = columns.filter(|it| it.generated.is_none());
+            Some(usable.take(MAX_IDENTITY_COLUMNS).map(key).join(", "))
         }
     }
 }

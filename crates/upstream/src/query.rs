@@ -1,16 +1,18 @@
-//! A subscription's own queries of its tables. They run as its owner.
+//! A subscription's own queries of its tables. They run as its owner, in its upstream's time zone.
 
 use futures::{Stream, TryStreamExt};
 use weir_expr::Context;
 use weir_plan::SearchPath;
 use weir_txn::statement::Source;
 use weir_txn::workspace::{Purpose, Workspace};
+use weir_types::datetime::Zone;
 use weir_types::{Result, Row};
 
+use crate::catalog::Defaults;
 use crate::editor::path_of;
 use crate::term::Term;
 
-struct Owner(SearchPath);
+struct Owner(SearchPath, Zone);
 
 impl weir_sql::Environment for Owner {
     fn setting(&self, _: &str) -> Option<String> {
@@ -19,6 +21,10 @@ impl weir_sql::Environment for Owner {
 
     fn wants_own_meaning(&self) -> bool {
         true
+    }
+
+    fn zone(&self) -> Zone {
+        self.1.clone()
     }
 
     fn path(&self) -> SearchPath {
@@ -35,7 +41,8 @@ pub struct LocalSnapshot {
 impl LocalSnapshot {
     pub async fn latest(term: &Term) -> Result<LocalSnapshot> {
         let (gateway, step) = (&term.gateway, term.gateway.latest().await?);
-        let owner = Owner(path_of(&term.definition, &step.state.catalog));
+        let zone = Defaults::of(&step.state, term.id).unwrap_or_default().zone();
+        let owner = Owner(path_of(&term.definition, &step.state.catalog), zone);
         let mut workspace =
             Workspace::within(gateway.shares().migrations.grant(), gateway, step, Purpose::Reading);
         workspace.transaction.will_not_write();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use weir_expr::Context;
-use weir_plan::{Catalog, Index, Table};
+use weir_plan::{Catalog, Encoding, Index, Table};
 use weir_txn::Gateway;
 use weir_types::{Error, PackedRow, Result, SqlState, Type, Value, fuel, utf8};
 
@@ -50,8 +50,22 @@ impl RowMaker {
     pub fn read(&self, column: usize, text: Option<&[u8]>) -> Result<Value> {
         let Some(text) = text else { return Ok(Value::Null) };
         utf8(text)
+            .and_then(|text| self.check_padding(column, text))
             .and_then(|text| Value::parse_text(&self.types[column], text))
             .map_err(|it| self.blame(column, it))
+    }
+
+    /// Fails if Weir would pad `text` further than the upstream has.
+    fn check_padding<'a>(&self, column: usize, text: &'a str) -> Result<&'a str> {
+        let is_padded = |ty: &Type| matches!(ty, Type::Bpchar(Some(_)));
+        if self.table.default_collation.encoding == Encoding::Bytes
+            && self.types[column].any_scalar(&is_padded)
+            && !text.is_ascii()
+        {
+            return Err(unfit("SQL_ASCII pads a value by its bytes, and Weir by its characters")
+                .with_hint("To accept that, run ALTER TABLE ... SET (encoding = 'UTF8')."));
+        }
+        Ok(text)
     }
 
     /// The text of a column's value.
@@ -94,6 +108,14 @@ impl RowMaker {
                 .blame(column, Error::new(SqlState::NOT_NULL_VIOLATION, "a row has NULL there"))),
             None => Ok(self.table.pack(row)),
         }
+    }
+
+    /// Computes those of `columns` that hold the expression of an index.
+    pub fn fill_hidden(&self, row: &mut [Value], columns: &[usize]) -> Result<()> {
+        for &column in columns.iter().filter(|it| self.generated.contains(it)) {
+            row[column] = self.generate(column, row)?;
+        }
+        Ok(())
     }
 
     fn generate(&self, number: usize, row: &[Value]) -> Result<Value> {

@@ -114,6 +114,7 @@ pub async fn take_over(term: &Term, connection: &mut Connection, kept: Option<&s
 
 /// Whether the server of `connection` has the slot `name`, and is streaming it.
 pub async fn is_streamed(connection: &mut Connection, name: &str) -> Result<bool> {
-    let sql = format!("SELECT FROM pg_replication_slots WHERE active AND slot_name = {}", literal(name));
+    let sql =
+        format!("SELECT FROM pg_replication_slots WHERE active AND slot_name = {}", literal(name));
     Ok(!connection.query(&sql).await?.is_empty())
 }

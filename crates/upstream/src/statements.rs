@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tokio::time::{Instant, sleep};
 use weir_cluster::{
-    ApplierCommand, ClusterState, Command, ConnectionString, Lsn, ReplicationSlot, SubscriptionCommand,
-    SubscriptionDefinition, Unreadable, UnreadableTables,
+    ApplierCommand, ClusterState, Command, ConnectionString, FORMAT_AFTER_0_3, Lsn,
+    ReplicationSlot, SubscriptionCommand, SubscriptionDefinition, Unreadable, UnreadableTables,
 };
 use weir_log::Step;
 use weir_plan::SubscriptionId;
@@ -20,7 +20,10 @@ use crate::editor::Editor;
 use crate::limits::{INDEX_INTERVAL, LOCK_WAIT};
 use crate::term::{IMPATIENCE, Term, submit, superseded};
 use crate::wire::{Connection, Server};
-use crate::{Freshness, POSTPONED, Upstreams, cutover, is_passing, marks, mirror, publication, slot, watchdog};
+use crate::{
+    Freshness, POSTPONED, Upstreams, cutover, is_passing, marks, mirror, publication, slot,
+    upgrade, watchdog,
+};
 
 pub(crate) fn warning(message: String) -> Notice {
     Notice::warning(SqlState::WARNING, message)
@@ -173,7 +176,8 @@ impl Upstreams {
             let state = gateway.latest().await?.state.clone();
             let subscription = state.subscriptions.get(id).filter(|it| !it.is_ending);
             let subscription = subscription.ok_or_else(|| canceled("a DROP"))?;
-            let history = Term::join(self, id, subscription).server()?.best_primary(gateway).await?.history;
+            let history =
+                Term::join(self, id, subscription).server()?.best_primary(gateway).await?.history;
             // An applier that is failing begins many terms.
             let state = gateway.latest().await?.state.clone();
             let term = Term::join(self, id, state.subscriptions.get(id).ok_or_else(superseded)?);
@@ -194,7 +198,7 @@ impl Upstreams {
     /// Says whether a subscription's text goes by Weir's own collation, and returns once its tables and their views do.
     pub async fn set_collation(&self, id: SubscriptionId, asks_for_c: bool) -> Result<Position> {
         let gateway = &self.0.gateway;
-        marks::await_format(gateway).await?;
+        marks::await_format(gateway, FORMAT_AFTER_0_3).await?;
         submit(gateway, id, SubscriptionCommand::SetCollation(asks_for_c)).await?;
         // The applier may begin another term meanwhile.
         while let Err(error) = self.update_marks(id).await {
@@ -210,7 +214,9 @@ impl Upstreams {
     pub(crate) async fn update_marks(&self, id: SubscriptionId) -> Result<()> {
         let state = self.0.gateway.latest().await?.state.clone();
         let Some(subscription) = state.subscriptions.get(id) else { return Ok(()) };
-        marks::update(&Term::join(self, id, subscription)).await
+        let term = Term::join(self, id, subscription);
+        upgrade::doubt_keys(&term).await?;
+        marks::update(&term).await
     }
 
     async fn until_copied(&self, id: SubscriptionId, created: Position) -> Result<Arc<Step>> {
@@ -258,7 +264,8 @@ impl Upstreams {
             .filter(|it| it.definition.manages_publication && !it.is_ending);
         let Some(subscription) = managed else { return Ok(Vec::new()) };
         let mut connection = Term::join(self, id, subscription).connect_impatiently().await?;
-        publication::mend(&mut connection, &subscription.definition, publication::Extent::Urgent).await
+        publication::mend(&mut connection, &subscription.definition, publication::Extent::Urgent)
+            .await
     }
 }
 
@@ -288,8 +295,9 @@ async fn examine_tables(
     }
     let shapes = Shape::fetch_all(connection, definition).await?;
     shapes.iter().try_for_each(|shape| mirror::check_name(editor, shape, id))?;
-    if definition.asks_for_c || shapes.iter().any(marks::are_needed) {
-        marks::await_format(gateway).await?;
+    let formats = shapes.iter().filter_map(marks::format_for);
+    if let Some(format) = formats.chain(definition.asks_for_c.then_some(FORMAT_AFTER_0_3)).max() {
+        marks::await_format(gateway, format).await?;
     }
     let notice = |(table, error): (String, Error)| {
         warning(format!("table {table} is not published yet: {}", error.message))

@@ -83,7 +83,10 @@ pub fn subscriptions(step: &Step, now: i64) -> Vec<Row> {
             (stopped.len() as i64).into(),
             (it.copied_rows.0 as i64).into(),
             (it.copied_rows.1 as i64).into(),
-            awaited(it).or(stopped.into_iter().next().filter(|_| !it.is_failing)).or(failure).into(),
+            awaited(it)
+                .or(stopped.into_iter().next().filter(|_| !it.is_failing))
+                .or(failure)
+                .into(),
             Vec::from_iter(marks::collations(tables).iter().map(Value::text)).into(),
         ])
     };
@@ -98,7 +101,8 @@ pub fn tables(step: &Step) -> Vec<Row> {
             let (state, error) = match obstacle {
                 None => ("following", None),
                 Some(Obstacle::Copying) => {
-                    let unpublished = is_unpublished(step, id, name).then(|| UNPUBLISHED.to_owned());
+                    let unpublished =
+                        is_unpublished(step, id, name).then(|| UNPUBLISHED.to_owned());
                     ("copying", unpublished.or_else(|| awaited(it)))
                 }
                 Some(Obstacle::CatchingUp) => ("catching up", None),

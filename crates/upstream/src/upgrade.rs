@@ -4,6 +4,8 @@
 //! compared with the upstream's at a moment when the two must be equal. Only one that is found to differ is copied again.
 //! No table is [served](weir_cluster::Obstacle) before that. One that cannot be compared keeps its rows, takes its changes,
 //! and is tried again, while the others are served.
+//!
+//! Release 0.3 could lose a row whose key is a `citext`, and 0.4 did not look for that. Such tables are compared too.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -46,6 +48,19 @@ pub async fn complete_shapes(term: &Term, upstream: &[Shape], tables: &Tables) -
             |editor: &mut Editor| shapes.iter().try_for_each(|it| mirror::mark_as(editor, it));
         term.alter(Haste::MayWait, mark).await?;
     }
+    Ok(())
+}
+
+/// Has the tables compared in which an earlier release may have taken two keys for one. It asks the upstream nothing.
+pub async fn doubt_keys(term: &Term) -> Result<()> {
+    let doubt = |editor: &mut Editor| {
+        let catalog = editor.catalog().clone();
+        let shapes = catalog.followed_by(term.id).flat_map(|(_, mark)| Shape::of(mark));
+        let doubted =
+            Vec::from_iter(shapes.filter_map(Shape::with_keys_doubted).take(SHAPES_PER_ENTRY));
+        doubted.iter().try_for_each(|it| mirror::mark_as(editor, it)).map(|()| doubted.len())
+    };
+    while term.alter(Haste::MayWait, doubt).await? == SHAPES_PER_ENTRY {}
     Ok(())
 }
 
@@ -125,9 +140,10 @@ impl Comparisons {
                 let (state, name) = (self.term.gateway.latest().await?.state.clone(), shape.name());
                 let (mut marks, compared) =
                     (state.catalog.followed_by(self.term.id), shape.encode());
-                if marks.any(|(_, it)| it.shape == compared) && applier.tables.is_followed(&name) {
+                let is_same = |mark| Shape::of(mark).is_ok_and(|it| it.encode() == compared);
+                if marks.any(|(_, it)| is_same(it)) && applier.tables.is_followed(&name) {
                     tracing::warn!(table = %name, "a followed table differs from the upstream's");
-                    applier.tables.copy_again(&name, "release 0.2 has left it wrong");
+                    applier.tables.copy_again(&name, "an earlier release has left it wrong");
                 }
             }
             Err(_) => {}
@@ -230,14 +246,14 @@ impl Prover {
 
     /// Stops a table that is not verified, unless `error` is about to pass. Its readers then wait for it no longer.
     async fn note_failure(&self, shape: &Shape, error: &Error) {
-        tracing::info!(table = %shape.name(), code = %error.code, "a table of release 0.2 is left for the next try");
+        tracing::info!(table = %shape.name(), code = %error.code, "a table of an earlier release is left for the next try");
         if error.code == POSTPONED
             || is_passing(error) && error.code != SqlState::CONNECTION_FAILURE
         {
             return;
         }
         let failure = unfit(format!(
-            "release 0.2 may have left its rows wrong, and they cannot be compared with the upstream's: {}",
+            "an earlier release may have left its rows wrong, and they cannot be compared with the upstream's: {}",
             error.message
         ));
         let note = |editor: &mut Editor| {

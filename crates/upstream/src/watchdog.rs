@@ -34,8 +34,11 @@ pub async fn ensure(
     slot: &str,
     copier: Option<u32>,
 ) -> Result<()> {
-    let (is_unbounded, state) = (is_log_unbounded(connection).await?, term.gateway.stream().head().state.clone());
-    if term.has_format_5() && state.subscriptions.get(term.id).is_some_and(|it| it.is_log_unbounded != is_unbounded) {
+    let (is_unbounded, state) =
+        (is_log_unbounded(connection).await?, term.gateway.stream().head().state.clone());
+    if term.has_format_5()
+        && state.subscriptions.get(term.id).is_some_and(|it| it.is_log_unbounded != is_unbounded)
+    {
         term.record(ApplierCommand::NoteLogUnbounded(is_unbounded)).await?;
     }
     let name = literal(&format!("watchdog of {slot}"));

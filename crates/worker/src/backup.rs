@@ -6,7 +6,7 @@
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
-use weir_cluster::{Obstacle, Settings, Verification};
+use weir_cluster::{Obstacle, Settings};
 use weir_log::Step;
 use weir_plan::{Catalog, Object, Sequence, SequenceState};
 use weir_session::settings::{
@@ -23,13 +23,20 @@ use weir_types::{Result, Row, Value};
 pub(crate) fn row(step: &Arc<Step>) -> Result<Row> {
     let (draft, state) = (Draft::new(step), &step.state);
     let (whole, mut stopped, mut awaited) = (draft.catalog(), Vec::new(), None);
-    for table in whole.tables() {
-        let Some(mark) = &table.followed else { continue };
-        let subscription = state.subscriptions.get(mark.subscription);
-        match subscription.and_then(|it| it.obstacle(&mark.name, Verification::of(mark))) {
-            Some(Obstacle::Stopped(_)) => stopped.push(Object::Table(table.clone())),
-            Some(_) => awaited = Some(mark.name.to_string()),
-            None => {}
+    // A subscription lists all of its upstream's tables, even those that it has been unable to make.
+    let mut unmade = Vec::new();
+    for (id, _) in state.subscriptions.iter() {
+        for (name, obstacle) in state.followed_tables(id) {
+            match obstacle {
+                Some(Obstacle::Stopped(_)) => {
+                    match whole.followed_by(id).find(|(_, it)| *it.name == *name) {
+                        Some((table, _)) => stopped.push(Object::Table(table.clone())),
+                        None => unmade.push(format!("table {name}").into()),
+                    }
+                }
+                Some(_) => awaited = Some(name.to_owned()),
+                None => {}
+            }
         }
     }
     let catalog = &weir_sql::ddl::backed_up(whole, &stopped, weir_exec::advise)?;
@@ -45,7 +52,8 @@ pub(crate) fn row(step: &Arc<Step>) -> Result<Row> {
     let (tables, statements) = (Vec::from_iter(tables), Vec::from_iter(statements));
     let cluster = state.id.unwrap_or_default().to_string();
     // What depends on a temporary relation will go with that, and is no loss.
-    let left_out = left_out(&weir_sql::ddl::backed_up(whole, &[], weir_exec::advise)?, catalog);
+    let mut left_out = left_out(&weir_sql::ddl::backed_up(whole, &[], weir_exec::advise)?, catalog);
+    left_out.append(&mut unmade);
     let following = state.subscriptions.iter().filter(|(_, it)| !it.is_ending);
     let upstream_time = following.map(|(_, it)| it.as_of.unwrap_or(0)).min();
     Ok([

@@ -41,6 +41,8 @@ pub struct Resolver {
     pub is_ascii: bool,
     /// Whether another locale's cases or classes of characters could have given a call another result.
     pub used_cases: bool,
+    /// The most that a call has gone by of its text.
+    pub text_use: crate::TextUse,
     /// Whether it calls the correctly rounded `sin`, `exp` and so on, and not those of the host's C library.
     pub rounds_correctly: bool,
     /// Whether the session has `IntervalStyle = iso_8601`.
@@ -395,6 +397,7 @@ impl Resolver {
             self.rounds_correctly.then(|| function.rounded()).flatten().unwrap_or(function);
         let (mut args, ty) = self.arguments(function.signature(), args)?;
         self.used_cases |= crate::builtins::goes_by_cases(function, &args);
+        self.text_use = self.text_use.max(crate::builtins::text_use(function, &args));
         crate::builtins::guard_pattern(function, &mut args, folded);
         Ok((self.call(function, args), ty))
     }

@@ -219,6 +219,7 @@ fn schema() -> Vec<Edit> {
         on_commit: Default::default(),
         first_id: None,
         default_collation: Default::default(),
+        row_security: Default::default(),
         id: TABLE,
         name: "counters".into(),
         belongs: Default::default(),

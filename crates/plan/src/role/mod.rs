@@ -239,6 +239,13 @@ impl Catalog {
         role.superuser
             || matches!(object, ObjectId::Routine(_))
             || self.roles().memberships(role).into_iter().any(holds)
+                && !self.hides_rows(role, object)
+    }
+
+    /// Whether `object` is a table whose upstream has policies that would bind `role`.
+    pub fn hides_rows(&self, role: &Role, object: ObjectId) -> bool {
+        matches!(self.object(object), Some(Object::Table(table))
+            if !role.superuser && table.keeps_out(|| self.roles().acts_for(role, table.belongs.owner)))
     }
 
     /// What holds the grants of an object of an `other` catalog: itself, or the same table on the other side of a rewrite.

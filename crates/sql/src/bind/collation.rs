@@ -167,7 +167,7 @@ impl Collations {
         if collation.strength != Strength::Default {
             return collation.clone();
         }
-        let DefaultCollation { is_ascii, foreign } = self.of_statement();
+        let DefaultCollation { is_ascii, foreign, .. } = self.of_statement();
         let foreign = foreign.filter(|it| !it.is_only_for_citext());
         Collation { strength: Strength::Column, foreign, is_ascii }
     }
@@ -249,9 +249,11 @@ impl Binder<'_> {
         bind: impl FnOnce(&mut Self) -> Result<Typed>,
     ) -> Result<Typed> {
         let earlier = std::mem::take(&mut self.resolver.used_cases);
+        let earlier_use = std::mem::take(&mut self.resolver.text_use);
         let (value, operands) = self.with_operands(bind);
+        let text_use = std::mem::replace(&mut self.resolver.text_use, earlier_use);
         let used_cases = std::mem::replace(&mut self.resolver.used_cases, earlier);
-        let (value, own) = self.judge(node, value, &operands, used_cases)?;
+        let (value, own) = self.judge(node, value, &operands, (used_cases, text_use))?;
         self.meet(&own, &value.1);
         Ok(value)
     }

@@ -8,8 +8,8 @@ use std::cell::RefCell;
 
 use pg_query::protobuf::{AExprKind, FuncCall, SubLinkType};
 use pg_query::{Node, NodeEnum};
-use weir_expr::Typed;
-use weir_plan::Foreign;
+use weir_expr::{TextUse, Typed};
+use weir_plan::{Encoding, Foreign};
 use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
@@ -60,7 +60,7 @@ impl Binder<'_> {
         node: &Node,
         value: Result<Typed>,
         operands: &[Operand],
-        used_cases: bool,
+        (used_cases, text_use): (bool, TextUse),
     ) -> Result<(Typed, Collation)> {
         let judged = |value: Result<Typed>| {
             let (syntax, ty) = (ast::node(node)?, value.as_ref().ok().map(|(_, ty)| ty));
@@ -86,6 +86,7 @@ impl Binder<'_> {
             if used_cases {
                 self.require_known_cases(&self.collations.of_result(operands, &Type::Text))?;
             }
+            self.require_known_encoding(text_use.max(use_by_cast(syntax, operands, &value.1)))?;
             let own = self.collations.of_result(operands, &value.1);
             let is_plain_text = is_cast_to_text && lacking_type(&own).is_some();
             Ok((value, if is_plain_text { Collation::default() } else { own }))
@@ -160,6 +161,22 @@ impl Binder<'_> {
         )
     }
 
+    fn require_known_encoding(&self, text_use: TextUse) -> Result<()> {
+        if text_use == TextUse::Strings {
+            return Ok(());
+        }
+        let (unit, name) = match (self.collations.of_statement().encoding, text_use) {
+            (Encoding::Bytes, TextUse::Characters) => ("characters", "SQL_ASCII".to_owned()),
+            (Encoding::Bytes, _) => ("bytes", "SQL_ASCII".to_owned()),
+            (Encoding::Converted(name), TextUse::Bytes) => ("bytes", name),
+            _ => return Ok(()),
+        };
+        self.refusals.raise(
+            Error::unsupported(format_args!("going by the {unit} of text in the upstream's encoding {name}"))
+                .with_hint("To go by UTF-8 instead, run ALTER TABLE ... SET (encoding = 'UTF8') for each table of the statement."),
+        )
+    }
+
     fn require_known_cases(&self, collation: &Collation) -> Result<()> {
         match self.collations.resolved(collation).foreign.as_deref() {
             Some(Foreign::Collation { lacks_cases: true, name, .. }) => self.refusals.raise(
@@ -182,6 +199,18 @@ const MISTYPED: [SqlState; 4] = [
     SqlState::CANNOT_COERCE,
     SqlState::WRONG_OBJECT_TYPE,
 ];
+
+/// What `node` goes by, if it is a cast of text `to` a type that may cut it short or show its bytes.
+fn use_by_cast(node: &NodeEnum, operands: &[Operand], to: &Type) -> TextUse {
+    let is_of_text =
+        operands.iter().any(|it| it.ty.any_scalar(&|ty| ty.is_collatable() && *ty != Type::Name));
+    match to.element().unwrap_or(to) {
+        _ if !matches!(node, NodeEnum::TypeCast(_)) || !is_of_text => TextUse::Strings,
+        Type::Varchar(Some(_)) | Type::Bpchar(Some(_)) => TextUse::Characters,
+        Type::Bytea | Type::Char | Type::Name => TextUse::Bytes,
+        _ => TextUse::Strings,
+    }
+}
 
 fn lacking_type(collation: &Collation) -> Option<&Foreign> {
     collation.foreign.as_deref().filter(|it| it.collation().is_none())

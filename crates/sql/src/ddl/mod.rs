@@ -63,6 +63,7 @@ use weir_types::{Error, Notice, Result, SqlState, panics};
 pub(crate) use self::broken::to_reindex;
 pub use self::broken::{Rule, mark_broken};
 pub(crate) use self::dependents::CircleSearch;
+pub use self::disable::pass_columns;
 use self::editor::Editor;
 pub(crate) use self::editor::describe;
 pub use self::foreign::remark;

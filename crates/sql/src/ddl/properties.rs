@@ -99,7 +99,13 @@ impl Editor {
             }
             AtDropCluster | AtDropOids | AtSetLogged | AtSetUnLogged => Ok(()),
             // No user can have made a trigger or a policy.
-            AtEnableTrigUser | AtDisableTrigUser | AtDisableRowSecurity | AtNoForceRowSecurity => {
+            AtEnableTrigUser | AtDisableTrigUser => Ok(()),
+            AtNoForceRowSecurity => ast::refuse(
+                table.row_security == weir_plan::RowSecurity::Forced,
+                "NO FORCE of an upstream's row security",
+            ),
+            AtDisableRowSecurity => {
+                self.edit_table(table.id, super::foreign::give_up_policies);
                 Ok(())
             }
             AtEnableTrigAll | AtDisableTrigAll => {
@@ -108,7 +114,7 @@ impl Editor {
             AtSetAccessMethod => storage::check_place("", &command.name),
             AtSetRelOptions => {
                 let given = &cast!(ast::required(&command.def)?, List).items;
-                let others = self.set_collation(table.id, given)?;
+                let others = self.give_up_marks(table.id, given)?;
                 let options = storage::set(&table.options, &others, storage::OF_TABLE)?;
                 self.edit_table(table.id, |table| table.options = options);
                 Ok(())

@@ -10,6 +10,9 @@ use super::restore::marker;
 use crate::footprint::TEXT_COPIES;
 use crate::limits::{MAX_CATALOG_GROWTH, MAX_TEXT_BYTES, RESTORE_CALL_BYTES};
 
+/// A followed column takes about 40 bytes of the schema, and its subscription's notes about 170 more.
+const NOTES_PER_SCHEMA: usize = 4;
+
 /// Encoded sizes, in bytes.
 #[derive(Default)]
 struct Size {
@@ -19,6 +22,8 @@ struct Size {
     whole: usize,
     /// What the temporary relations of each role take. Any role may make those, so they count toward neither.
     temporary: BTreeMap<RoleId, usize>,
+    /// What subscriptions have noted of their upstreams' tables. That too counts toward neither.
+    followed: usize,
 }
 
 impl Size {
@@ -31,7 +36,11 @@ impl Size {
     }
 
     fn add_object(&mut self, object: &Object, catalog: &Catalog) {
-        let (bytes, belongs) = (encoded(object), catalog.belonging(object));
+        let (mut bytes, belongs) = (encoded(object), catalog.belonging(object));
+        if let Object::Table(table) = object {
+            let notes = table.followed.as_ref().map_or(0, encoded);
+            (self.followed, bytes) = (self.followed + notes, bytes - notes);
+        }
         if catalog.namespaces().get(belongs.schema).is_some_and(|it| it.is_temporary()) {
             *self.temporary.entry(belongs.owner).or_default() += bytes;
             return;
@@ -88,11 +97,14 @@ pub fn check_size<'a>(
     let max_text = MAX_TEXT_BYTES.min(parsing_bytes / TEXT_COPIES);
     let max_schema = max_text.saturating_sub(RESTORE_CALL_BYTES) / 4 * 3;
     let max_whole = MAX_CATALOG_GROWTH * max_schema;
+    let max_notes = NOTES_PER_SCHEMA * max_schema;
     let (what, limit) =
         if new.schema + more.schema > max_schema && new.schema > Size::of(before).schema {
             ("the schema", max_schema)
         } else if new.whole + more.whole > max_whole && new.whole > Size::of(before).whole {
             ("the schema, with what its views need,", max_whole)
+        } else if new.followed > max_notes && new.followed > Size::of(before).followed {
+            ("the definitions of an upstream's tables", max_notes)
         } else if new.all_temporary() > max_schema
             && new.all_temporary() > Size::of(before).all_temporary()
         {

@@ -71,7 +71,13 @@ impl Editor {
         }
         let options = storage::set(&[], options, storage::OF_TABLE)?;
         let (id, primary) = (TableId(self.fresh_id()), IndexId(self.fresh_id()));
-        self.put(Table { belongs, options, ..Table::new(id, name, Vec::new(), primary) });
+        let default_collation = self.inherited_collation(belongs.schema);
+        self.put(Table {
+            belongs,
+            options,
+            default_collation,
+            ..Table::new(id, name, Vec::new(), primary)
+        });
         Ok(Some(id))
     }
 
@@ -116,6 +122,7 @@ impl Editor {
             None => self.typed_column(type_name, definition.coll_clause.as_deref())?,
         };
         let mut column = Column { name: definition.colname.clone(), ..typed };
+        self.collate_by_default(&table, &mut column, definition.coll_clause.as_deref());
         if serial.is_some() {
             self.generate((id, number), &mut column, &[])?;
         }

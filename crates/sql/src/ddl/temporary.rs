@@ -88,7 +88,10 @@ impl Editor {
 
     /// Gives `error`, which is for the sake of `view`, unless that is another session's and can be invalidated instead.
     pub(super) fn fail_or_invalidate(&mut self, view: &View, error: Error) -> Result<()> {
-        if !self.is_others_temporary(ObjectId::View(view.id)) {
+        if self.is_subscriptions && view.query.plan.failure().is_some() {
+            // It cannot be read as it is, so it is no reason to stop a followed table.
+            return Ok(());
+        } else if !self.is_others_temporary(ObjectId::View(view.id)) {
             return Err(error);
         }
         // Those above have copies of its plan.

@@ -9,7 +9,8 @@ use pg_query::protobuf::{ColumnDef, TypeName};
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
 use weir_plan::{
-    Catalog, Column, Definition, Index, Object, ObjectId, Partial, Plan, Sieve, Table, View,
+    Catalog, Column, Definition, Foreign, Index, Object, ObjectId, Partial, Plan, Sieve, Table,
+    View,
 };
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, Value, fuel};
 
@@ -33,8 +34,9 @@ impl Editor {
     ) -> Result<()> {
         let old = &table.columns[number];
         let name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
-        let Column { ty, precision, is_ascii, domain, .. } =
-            self.typed_column(name, definition.coll_clause.as_deref())?;
+        let mut typed = self.typed_column(name, definition.coll_clause.as_deref())?;
+        self.collate_by_default(table, &mut typed, definition.coll_clause.as_deref());
+        let Column { ty, precision, is_ascii, domain, foreign, .. } = typed;
         let first = &original.columns[number];
         refuse(
             (&old.ty, old.precision, old.domain) != (&first.ty, first.precision, first.domain),
@@ -80,7 +82,7 @@ impl Editor {
             )?;
         }
         self.edit_table(table.id, |table| table.columns[number].domain = domain);
-        self.unmark(table.id, number)?;
+        self.mark_column(table.id, number, foreign)?;
         self.retype_default_and_checks(table.id, number)?;
         self.retype_generated(table.id, number)?;
         self.retype_predicates(table.id, number)?;
@@ -88,12 +90,18 @@ impl Editor {
         self.retype_identity(table.id, number)
     }
 
-    /// A column that is given a type has Weir's own meaning, unless a subscription keeps its marks.
-    fn unmark(&mut self, id: TableId, number: usize) -> Result<()> {
+    /// Gives a column the `mark` of its new type and collation, unless a subscription keeps its marks.
+    fn mark_column(
+        &mut self,
+        id: TableId,
+        number: usize,
+        mark: Option<Arc<Foreign>>,
+    ) -> Result<()> {
         let mut table = Table::clone(&self.table(id));
-        if table.followed.is_some() || table.columns[number].foreign.take().is_none() {
+        if table.followed.is_some() || table.columns[number].foreign == mark {
             return Ok(());
         }
+        table.columns[number].foreign = mark;
         // A rewrite binds the views again by itself.
         if self.rewrite.is_some() {
             self.put(table);

@@ -77,6 +77,7 @@ impl Bench {
             on_commit: Default::default(),
             first_id: None,
             default_collation: Default::default(),
+            row_security: Default::default(),
         };
         let index = |id: IndexId, column| {
             let (name, columns) = (id.to_string(), vec![column]);

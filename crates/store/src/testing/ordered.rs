@@ -53,6 +53,7 @@ pub(crate) fn state() -> ClusterState {
         on_commit: Default::default(),
         first_id: None,
         default_collation: Default::default(),
+        row_security: Default::default(),
     };
     let edits = indexes().into_iter().map(Into::into).chain([table.into()]).collect();
     let mut state = ClusterState::default();

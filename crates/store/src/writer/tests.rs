@@ -32,6 +32,7 @@ fn table(id: u32, derivation: Option<Derivation>) -> [Edit; 2] {
         on_commit: Default::default(),
         first_id: None,
         default_collation: Default::default(),
+        row_security: Default::default(),
     };
     let primary = Index { unique: true, ..Index::new(table.primary, table.id, vec![0]) };
     [table.into(), primary.into()]

@@ -229,6 +229,7 @@ impl Writer {
             on_commit: Default::default(),
             first_id: None,
             default_collation: Default::default(),
+            row_security: Default::default(),
         }
         .into()
     }

@@ -468,6 +468,12 @@ impl Draft {
         Ok(())
     }
 
+    /// Has the views of some columns of `table` read their `heirs` instead, as far as they can.
+    pub fn pass_columns(&mut self, table: TableId, heirs: &[(usize, usize)]) -> Result<()> {
+        self.catalog = Arc::new(weir_sql::ddl::pass_columns(&self.catalog, table, heirs, advise)?);
+        Ok(())
+    }
+
     /// Gives `reader` what it needs for `read`, and says whether there was anything to give.
     pub fn learn(&mut self, reader: ReaderId, read: &weir_plan::LearnedRead) -> Result<bool> {
         let learned = weir_sql::ddl::learn(&self.catalog, reader, read, advise)?;

@@ -21,7 +21,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use weir_cluster::{ApplierCommand, FORMAT_AFTER_0_3, Lsn, UnreadableTables, UpstreamCommit, UpstreamPosition};
+use weir_cluster::{
+    ApplierCommand, FORMAT_AFTER_0_3, Lsn, UnreadableTables, UpstreamCommit, UpstreamPosition,
+};
 use weir_log::Refusal;
 use weir_txn::follow;
 use weir_txn::writes::is_transient;
@@ -232,7 +234,9 @@ impl Applier {
         let by_goal = reached.checked_sub(1).map(|last| self.goals[last].time);
         // The cluster's clock may have been set back.
         let as_of = self.as_of.filter(|&time| time <= probe.time).max(by_goal);
-        self.note_write(self.feed.last_write(progress.events + usize::from(progress.meets_truncate)));
+        self.note_write(
+            self.feed.last_write(progress.events + usize::from(progress.meets_truncate)),
+        );
         self.commit(changes, (progress.position, as_of), step.position).await?;
         self.feed.consume(progress.events);
         for waiter in self.goals.drain(..reached).flat_map(|goal| goal.waiters) {
@@ -243,7 +247,8 @@ impl Applier {
 
     /// Takes note that its tables are to have rows from `commit`.
     pub fn note_write(&mut self, commit: Option<UpstreamCommit>) {
-        self.last_write = commit.filter(|it| it.lsn > self.last_write.lsn).unwrap_or(self.last_write);
+        self.last_write =
+            commit.filter(|it| it.lsn > self.last_write.lsn).unwrap_or(self.last_write);
     }
 
     /// Has the log list the tables that have just become unreadable.

@@ -16,7 +16,7 @@ use super::feed::{Published, Relation, SentColumn};
 use super::tables::Mirrored;
 use super::{diverged, layout};
 use crate::catalog::{Doubt, Identity, Shape};
-use crate::limits::CHANGE_BYTES;
+use crate::limits::{CHANGE_BYTES, SEARCHED_BATCHES, batch_bytes};
 use crate::mirror::identity_index;
 use crate::rows::RowMaker;
 use crate::unfit;
@@ -34,6 +34,8 @@ pub struct Edit {
     doubtful_key: Option<Key>,
     /// The columns of `new` that keep their old values.
     unchanged: Vec<usize>,
+    /// How many of the rows with its old key have been compared with its old values.
+    searched: usize,
 }
 
 /// The changes to one table.
@@ -52,6 +54,8 @@ pub struct Overlay {
     groups: HashMap<Key, Group>,
     /// About what it holds.
     pub bytes: usize,
+    /// How much more it may compare in vain. Beyond that, a new copy costs less than the search.
+    search_bytes: usize,
 }
 
 /// How to read the changes to a relation that may be of so many former shapes.
@@ -119,6 +123,7 @@ impl Overlay {
             layouts: Vec::new(),
             groups: HashMap::default(),
             bytes: 0,
+            search_bytes: SEARCHED_BATCHES * batch_bytes(gateway),
         })
     }
 
@@ -179,7 +184,8 @@ impl Overlay {
             _ => return Err(malformed()),
         };
         let mut unchanged = Vec::new();
-        let old = old.map(|tuple| self.values(tuple, layout, &mut Vec::new())).transpose()?;
+        let mut old = old.map(|tuple| self.values(tuple, layout, &mut Vec::new())).transpose()?;
+        old.iter_mut().try_for_each(|row| self.maker.fill_hidden(row, &self.finder.columns))?;
         let new = new.map(|tuple| self.values(tuple, layout, &mut unchanged)).transpose()?;
         // An update that leaves the key alone has no old row.
         let keyed =
@@ -191,7 +197,7 @@ impl Overlay {
         let key = keyed.map(key_of);
         let doubtful_key = new.as_ref().filter(|_| self.may_confuse_keys).map(key_of);
         let old = old.filter(|_| self.compares_whole_rows).unwrap_or_default();
-        Ok(Edit { old: key.map(|key| (key, old)), new, doubtful_key, unchanged })
+        Ok(Edit { old: key.map(|key| (key, old)), new, doubtful_key, unchanged, searched: 0 })
     }
 
     fn values(
@@ -251,7 +257,7 @@ impl Overlay {
             return Ok(false);
         }
         let old = match &edit.old {
-            Some((key, values)) => match self.take(key, values)? {
+            Some((key, values)) => match self.take(key, values, &mut edit.searched)? {
                 None => return Ok(false),
                 found => found,
             },
@@ -284,20 +290,32 @@ impl Overlay {
     }
 
     /// Removes the row with `key`, and with these `values` if whole rows are compared. `None` if more must be fetched.
-    fn take(&mut self, key: &Key, values: &[Value]) -> Result<Option<PackedRow>> {
+    fn take(
+        &mut self,
+        key: &Key,
+        values: &[Value],
+        searched: &mut usize,
+    ) -> Result<Option<PackedRow>> {
         let Some(group) = self.groups.get_mut(key) else { return Ok(None) };
         let (table, is_complete) = (&self.maker.table, group.unread == Unread::None);
-        let is_match = |row: &PackedRow| {
-            let mut published = table.visible_columns().filter(|(_, it)| it.generated.is_none());
-            values.is_empty()
-                || published
-                    .all(|(column, _)| self.order.value(row.as_bytes(), column) == values[column])
-        };
+        if !values.is_empty() {
+            let first = std::mem::replace(searched, group.rows.len());
+            for versions in group.rows[first..].iter_mut().rev() {
+                let Some(row) = versions.after.as_ref().map(PackedRow::as_bytes) else { continue };
+                let mut published =
+                    table.visible_columns().filter(|(_, it)| it.generated.is_none());
+                // Of several equal rows, any will do.
+                if published.all(|(column, _)| self.order.value(row, column) == values[column]) {
+                    return Ok(versions.after.take());
+                }
+                let rest = self.search_bytes.checked_sub(row.len() + CHANGE_BYTES);
+                self.search_bytes =
+                    rest.ok_or_else(|| diverged("too many of its rows are alike"))?;
+            }
+        }
         let mut matches =
-            group.rows.iter_mut().rev().filter(|it| it.after.as_ref().is_some_and(is_match));
+            group.rows.iter_mut().take_while(|_| values.is_empty()).filter(|it| it.after.is_some());
         match matches.next() {
-            // Of several equal rows, any will do.
-            Some(found) if !values.is_empty() => Ok(found.after.take()),
             _ if !is_complete => Ok(None),
             Some(_) if matches.next().is_some() => Err(unfit(
                 "two of its rows have the same replica identity",

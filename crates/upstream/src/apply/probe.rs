@@ -67,7 +67,12 @@ impl Prober {
                  FROM CAST(pg_current_snapshot() AS text) now"
         );
         connection.query(&prepare).await?;
-        Ok(Prober { connection, snapshot: String::new(), digest: String::new(), cost: PROBE_TIMEOUT })
+        Ok(Prober {
+            connection,
+            snapshot: String::new(),
+            digest: String::new(),
+            cost: PROBE_TIMEOUT,
+        })
     }
 
     /// `time` must have passed on the cluster's clock.

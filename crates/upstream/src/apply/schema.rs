@@ -171,7 +171,7 @@ impl Applier {
     async fn evolve(&mut self, old: &Shape, new: &Shape, end: Lsn) -> Result<()> {
         if new.has_stream_of(old) {
             // If a migration is in the way, the old record serves until the next change.
-            let haste = if new.has_locales_of(old) { Haste::AtOnce } else { Haste::MayWait };
+            let haste = if new.has_marks_of(old) { Haste::AtOnce } else { Haste::MayWait };
             let marked = self.term.alter(haste, |it| mirror::mark_as(it, new)).await;
             return marked.err().filter(|it| it.code != POSTPONED).map_or(Ok(()), Err);
         }

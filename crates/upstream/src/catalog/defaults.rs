@@ -1,6 +1,6 @@
 //! The settings that the upstream's sessions start with, as far as they change what statements mean.
 //!
-//! The log keeps them, since the upstream may be gone by the cutover, which gives them to Weir's sessions.
+//! The log keeps them, for the sessions of a follower and for the cutover, by which time the upstream may be gone.
 
 use std::collections::BTreeMap;
 
@@ -8,13 +8,15 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use weir_cluster::{ApplierCommand, ClusterState, FORMAT_AFTER_0_3};
 use weir_plan::SubscriptionId;
-use weir_types::Result;
+use weir_types::datetime::Zone;
+use weir_types::{Result, SqlState};
 
-use super::{documents, literal};
+use super::{documents, fill, literal, literals, quoted};
 use crate::term::Term;
 use crate::wire::Connection;
 
 pub const ISOLATION: &str = "default_transaction_isolation";
+const ZONE: &str = "timezone";
 
 /// Each with the value that it has in Weir, unless it is set.
 pub const SERVER_SETTINGS: [(&str, &str); 15] = [
@@ -30,7 +32,7 @@ pub const SERVER_SETTINGS: [(&str, &str); 15] = [
     ("search_path", "\"$user\", public"),
     ("session_replication_role", "origin"),
     ("standard_conforming_strings", "on"),
-    ("timezone", "UTC"),
+    (ZONE, "UTC"),
     ("timezone_abbreviations", "Default"),
     ("transform_null_equals", "off"),
 ];
@@ -49,6 +51,15 @@ const STORED: &str = "
         SELECT FROM pg_class c WHERE c.oid >= 16384 AND relkind IN ('r', 'p') AND has_any_column_privilege(r.oid, c.oid, 'SELECT, INSERT, UPDATE')))
     FROM pg_db_role_setting LEFT JOIN pg_roles r ON r.oid = setrole
     WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) ORDER BY setdatabase";
+
+/// The application's own settings that the server has, with their values. It lists them only in its files, which take
+/// a superuser to read. So besides some `:names`, those that any function has in quotes are tried.
+const CUSTOM: &str = r"
+    SELECT name, value FROM (
+        SELECT lower(found[1]) FROM pg_proc, regexp_matches(prosrc, '''(\w+(?:\.\w+)+)''', 'g') found
+        WHERE oid >= 16384 AND prosrc ~* 'current_setting'
+        UNION SELECT unnest(ARRAY[:names]::text[])) names (name), current_setting(name, true) value
+    WHERE value <> '' AND name ~ '\.' AND name !~ '^weir\.' AND name NOT IN (SELECT lower(name) FROM pg_settings)";
 
 #[derive(Deserialize)]
 struct Stored {
@@ -78,6 +89,18 @@ impl Defaults {
     /// Those that were last seen, if any were.
     pub fn of(state: &ClusterState, id: SubscriptionId) -> Option<Defaults> {
         serde_json::from_str(state.subscriptions.get(id)?.defaults.as_ref()?).ok()
+    }
+
+    /// The time zone of a role that has none of its own.
+    pub fn zone(&self) -> Zone {
+        self.database.get(ZONE).and_then(|it| Zone::of_session(it).ok()).unwrap_or_default()
+    }
+
+    /// The name of a role that uses tables in another.
+    pub fn role_in_another_zone(&self) -> Option<&str> {
+        let differs = |own: &String| Zone::of_session(own).ok() != Some(self.zone());
+        let mut roles = self.roles.iter().filter(|(_, own)| own.uses_tables);
+        roles.find(|(_, own)| own.values.get(ZONE).is_some_and(differs)).map(|(name, _)| &**name)
     }
 
     /// Reads them, and has the log keep them if it can.
@@ -127,15 +150,43 @@ impl Defaults {
         defaults.roles.retain(|_, own| !own.values.is_empty());
 
         // A setting of Weir's own role hides the server's from all but a connection that has no database.
-        let hidden = names.iter().filter(|it| !defaults.database.contains_key(**it)).collect_vec();
+        let mut hidden = names.iter().map(|it| (*it).to_owned()).collect_vec();
+        let [user] = connection.values("SELECT session_user").await?;
+        for (name, value) in custom_settings(term, connection).await? {
+            match defaults.roles.get(&user).is_some_and(|own| own.values.contains_key(&name)) {
+                true => hidden.push(name),
+                false => _ = defaults.database.entry(name).or_insert(value),
+            }
+        }
+        hidden.retain(|it| !defaults.database.contains_key(it));
         if !hidden.is_empty()
             && let Ok(mut physical) = server.connect_to_no_database(&term.gateway, &names).await
         {
             for name in hidden {
-                let [value] = physical.values(&format!("SHOW {name}")).await?;
-                defaults.database.insert((*name).to_owned(), value);
+                match physical.values(&format!("SHOW {}", quoted(&name))).await {
+                    // Only the role has it.
+                    Err(error) if error.code == SqlState::UNDEFINED_OBJECT => {}
+                    shown => _ = defaults.database.insert(name, shown.map(|[value]| value)?),
+                }
             }
         }
         Ok(defaults)
     }
+}
+
+/// See [`CUSTOM`]. Reading a check or a default would lock its table, so the names in those come from Weir's own record.
+async fn custom_settings(
+    term: &Term,
+    connection: &mut Connection,
+) -> Result<Vec<(String, String)>> {
+    let mut names = match connection.query("SELECT lower(name) FROM pg_file_settings").await {
+        Err(error) if error.code == SqlState::INSUFFICIENT_PRIVILEGE => Vec::new(),
+        rows => rows?.concat(),
+    };
+    for (_, mark) in term.gateway.stream().head().state.catalog.followed_by(term.id) {
+        let calls = mark.dependents.split("current_setting('").skip(1);
+        names.extend(calls.filter_map(|it| Some(it.split_once('\'')?.0.to_ascii_lowercase())));
+    }
+    let rows = connection.query(&fill(CUSTOM, &[(":names", &literals(&names))])).await?;
+    Ok(rows.into_iter().flatten().tuples().collect())
 }

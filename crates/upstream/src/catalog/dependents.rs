@@ -75,7 +75,7 @@ pub struct Meaning {
     /// The names of the columns that it reads.
     #[serde(default)]
     pub columns: Vec<String>,
-    /// Whether it goes by a collation or an operator class that Weir lacks.
+    /// Whether it goes by a collation, an encoding or an operator class that Weir lacks.
     #[serde(default)]
     pub needs_locale: bool,
     /// The end of a query for the rows that break it, if Weir might judge them otherwise than the upstream.
@@ -122,7 +122,11 @@ impl Dependents {
     pub async fn fetch(connection: &mut Connection, shape: &Shape) -> Result<Dependents> {
         let sql = fill(
             &about_locales(include_str!("dependents.sql")),
-            &[(":sequences", SEQUENCES), (":version", VERSION)],
+            &[
+                (":sequences", SEQUENCES),
+                (":version", VERSION),
+                (":needs_encoding", include_str!("needs_encoding.sql")),
+            ],
         );
         let found = documents(connection, &sql.replace(":table", &shape.oid.to_string())).await;
         let found = found?.pop().ok_or_else(altered)?;

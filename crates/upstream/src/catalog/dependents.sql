@@ -31,7 +31,7 @@ WITH RECURSIVE tree AS (
             SELECT attname FROM pg_attribute WHERE attrelid = p.oid AND (attnum = ANY (i.indkey::int2[]) OR attnum IN (
                 SELECT refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = x.oid AND refobjid = p.oid))
             ORDER BY attnum),
-        'needs_locale', (SELECT EXISTS (:needs_locale) FROM concat(i.indexprs, i.indpred) nodes) OR i.indisunique AND EXISTS (
+        'needs_locale', (SELECT EXISTS (:needs_locale) OR EXISTS (:needs_encoding) FROM concat(i.indexprs, i.indpred) nodes) OR i.indisunique AND EXISTS (
             -- Weir compares a key as its type's default class does. That of `varchar` is the one of `text`.
             SELECT FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid JOIN classes own ON own.oid = i.indclass[a.attnum - 1]
             JOIN classes usual ON usual.opcdefault AND usual.opcmethod = own.opcmethod
@@ -117,7 +117,7 @@ SELECT json_build_object(
     'constraints', ARRAY(
         SELECT json_build_object(
             'name', name, 'definition', coalesce(definition, ''), 'is_foreign_key', is_foreign_key, 'columns', columns,
-            'needs_locale', EXISTS (:needs_locale) OR EXISTS (SELECT FROM (:locales) l WHERE oid = ANY (ordered_by) AND NOT is_by_code_point),
+            'needs_locale', EXISTS (:needs_locale) OR EXISTS (:needs_encoding) OR EXISTS (SELECT FROM (:locales) l WHERE oid = ANY (ordered_by) AND NOT is_by_code_point),
             'breach', breach)
         FROM constraints ORDER BY name),
     'required', ARRAY(SELECT DISTINCT attname FROM typed JOIN pg_type USING (oid) WHERE typnotnull AND is_whole ORDER BY 1),

@@ -81,6 +81,8 @@ SELECT json_build_object(
     'is_partitioned', c.relkind = 'p',
     'width', c.relnatts,
     'locale', (SELECT document FROM described WHERE oid = 100),
+    'encoding', current_setting('server_encoding'),
+    'row_security', CASE WHEN NOT c.relrowsecurity THEN 'Off' WHEN c.relforcerowsecurity THEN 'Forced' ELSE 'On' END,
     'primary_key', coalesce(k.conkey, '{}'),
     'primary_key_name', k.conname,
     'column_versions', (SELECT sum(xmin::text::int8) FROM pg_attribute WHERE attrelid = c.oid),

@@ -13,7 +13,7 @@ mod statement;
 
 use weir_cluster::{ApplierCommand, SubscriptionDefinition};
 use weir_expr::quote_ident;
-use weir_plan::SubscriptionId;
+use weir_plan::{RowSecurity, SubscriptionId, Table};
 use weir_types::{Result, SqlState};
 
 pub use self::losses::{CUTOVER_WITHOUT, Waivers};
@@ -191,7 +191,10 @@ fn make_writable(
             "DROP INDEX IF EXISTS {}",
             qualified(&shape.schema, &identity_index(shape))
         ))?;
-        editor.mark(&*editor.table(shape)?, None);
+        let table =
+            Table { row_security: RowSecurity::Off, ..Table::clone(&*editor.table(shape)?) };
+        losses.extend(rules::in_one_zone(editor, term, shape, &table));
+        editor.mark(&table, None);
     }
     Ok(losses)
 }
@@ -210,9 +213,12 @@ fn set_default(
     } else if column.base_array.is_some() {
         default = constant.unwrap_or(default);
     }
-    editor.run(&format!(
-        "ALTER TABLE {} ALTER {} SET DEFAULT {default}",
-        shape.name(),
-        quote_ident(&column.name)
-    ))
+    editor.run_as_upstream(
+        &*editor.table(shape)?,
+        &format!(
+            "ALTER TABLE {} ALTER {} SET DEFAULT {default}",
+            shape.name(),
+            quote_ident(&column.name)
+        ),
+    )
 }

@@ -3,12 +3,12 @@
 use std::fmt;
 
 use weir_expr::quote_ident;
-use weir_plan::{Index, Timing};
+use weir_plan::{Check, Index, Table, Timing};
 use weir_types::{Error, Result, SqlState};
 
 use super::Described;
 use super::losses::{Kind, Loss};
-use crate::catalog::{Dependents, Meaning, Shape, UpstreamConstraint, UpstreamIndex};
+use crate::catalog::{Defaults, Dependents, Meaning, Shape, UpstreamConstraint, UpstreamIndex};
 use crate::editor::Editor;
 use crate::indexes::has_index;
 use crate::term::{Haste, Term};
@@ -80,7 +80,7 @@ pub fn weakened(tables: &[Described]) -> Vec<Loss> {
         [false, true].into_iter().flat_map(|it| of(tables, it)).filter_map(|(shape, rule)| {
             let error = match rule.meaning()? {
                 meaning if meaning.needs_locale => {
-                    unfit("Weir lacks its collation or operator class")
+                    unfit("Weir lacks its collation, encoding or operator class")
                 }
                 meaning => {
                     check_equality(shape, &meaning.columns).err().filter(|_| !rule.is_check())?
@@ -89,6 +89,19 @@ pub fn weakened(tables: &[Described]) -> Vec<Loss> {
             Some(loss(shape, &rule, error))
         });
     keys.chain(rules).collect()
+}
+
+/// The checks of `table` that depend on the time zone, if some role at the upstream has its own. Here each has only one.
+pub fn in_one_zone(editor: &Editor, term: &Term, shape: &Shape, table: &Table) -> Vec<Loss> {
+    let checks = table.checks.iter().filter(|it| it.definition.uses_zone);
+    let loss = |check: &Check| {
+        let defaults = Defaults::of(&editor.draft().origin().state, term.id)?;
+        let role = quote_ident(defaults.role_in_another_zone()?);
+        let what = format!("the exact meaning of constraint {}", quote_ident(&check.name));
+        let reason = format!("it goes by the database's time zone, and role {role} has another");
+        Some(Loss::of(Some(Kind::Constraints), shape, what, &reason))
+    };
+    checks.filter_map(loss).collect()
 }
 
 /// The rules that the upstream's rows meet there, and break here.
@@ -220,8 +233,10 @@ impl Rule {
                 return Err(unfit("it holds for only one partition, or for a part of a value"));
             }
             Rule::Constraint(UpstreamConstraint { name, definition, .. }) => {
-                editor
-                    .run(&format!("{alter} ADD CONSTRAINT {} {definition}", quote_ident(name)))?;
+                editor.run_as_upstream(
+                    &table,
+                    &format!("{alter} ADD CONSTRAINT {} {definition}", quote_ident(name)),
+                )?;
             }
             Rule::Unique(wanted) => {
                 let index =

@@ -222,8 +222,12 @@ impl Upstreams {
     /// Whether the applier's failure is one that is about to pass, since the upstream lets this worker in and is fit to be followed.
     async fn is_reachable(&self, id: SubscriptionId) -> bool {
         let state = self.0.gateway.stream().head().state.clone();
-        let is_stuck = |it: &Subscription| it.is_failing && it.last_error.as_deref().is_some_and(history::is_loss);
-        let Some(Subscription { definition, .. }) = state.subscriptions.get(id).filter(|it| !is_stuck(it)) else {
+        let is_stuck = |it: &Subscription| {
+            it.is_failing && it.last_error.as_deref().is_some_and(history::is_loss)
+        };
+        let Some(Subscription { definition, .. }) =
+            state.subscriptions.get(id).filter(|it| !is_stuck(it))
+        else {
             return false;
         };
         let Ok(server) = Server::of(definition) else { return false };
@@ -243,7 +247,7 @@ fn lost_commits(subscription: &Subscription) -> Loss {
 
 fn doubtful_rows(mark: &Followed) -> Loss {
     Kind::Upstream.loss(format!(
-        "table {} has not been compared with the upstream's, and has any rows that release 0.2 left wrong",
+        "table {} has not been compared with the upstream's, and has any rows that an earlier release left wrong",
         mark.name
     ))
 }
@@ -260,13 +264,16 @@ async fn examine(
         return Err(lost("the server that answers is not the one that sends Weir its commits"));
     }
     if let Some((table, mut error)) = indexes::refresh(term, connection).await?.pop() {
-        error.message = format!("the constraints of table {table} cannot be read: {}", error.message);
+        error.message =
+            format!("the constraints of table {table} cannot be read: {}", error.message);
         return Err(error);
     }
     Defaults::refresh(term, connection).await?;
     let published = Shape::fetch_all(connection, &term.definition).await?;
     let catalog = term.editor().await?.catalog().clone();
-    let known = BTreeSet::from_iter(catalog.followed_by(term.id).map(|(_, it)| &it.name).chain(subscription.unreadable.keys()));
+    let known = BTreeSet::from_iter(
+        catalog.followed_by(term.id).map(|(_, it)| &it.name).chain(subscription.unreadable.keys()),
+    );
     if published.iter().any(|it| !known.contains(&it.name())) {
         return Err(Error::new(POSTPONED, "the upstream has just been given a new table"));
     }

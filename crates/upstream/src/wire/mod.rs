@@ -17,7 +17,7 @@ use weir_net::Socket;
 use weir_types::{Error, Result, SqlState};
 
 pub use self::options::ConnectionOptions;
-pub use self::primary::{Choice, History, Primary};
+pub use self::primary::{Choice, History};
 pub use self::server::Server;
 use crate::limits::SILENCE_TIMEOUT;
 

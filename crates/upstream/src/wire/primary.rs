@@ -97,18 +97,26 @@ impl Server {
                 outcome => outcomes[nth] = Some(outcome),
             }
             if self.followed.is_none()
-                && let Some(Some(Ok(first))) = outcomes.iter().find(|it| !matches!(it, Some(Err(_))))
+                && let Some(Some(Ok(first))) =
+                    outcomes.iter().find(|it| !matches!(it, Some(Err(_))))
             {
                 return Ok(first.clone());
             }
         }
-        let (primaries, failures): (Vec<_>, Vec<_>) = outcomes.into_iter().flatten().partition_result();
+        let (primaries, failures): (Vec<_>, Vec<_>) =
+            outcomes.into_iter().flatten().partition_result();
         let timeline = |Primary { history: (system, timeline), .. }: &Primary| {
             self.followed.filter(|it| it.0 == *system).map(|_| *timeline)
         };
         primaries.into_iter().rev().max_by_key(timeline).ok_or_else(|| {
             let reasons = failures.iter().map(|it| it.message.trim_start_matches(FAILED));
-            failed(self.hosts.iter().zip(reasons).map(|(host, it)| format!("{}: {it}", host.1)).join("; "))
+            failed(
+                self.hosts
+                    .iter()
+                    .zip(reasons)
+                    .map(|(host, it)| format!("{}: {it}", host.1))
+                    .join("; "),
+            )
         })
     }
 
@@ -132,7 +140,11 @@ impl Server {
                 let refusal = Error::unsupported("following a standby");
                 return Err(refusal.with_hint("Connect to the primary."));
             }
-            Ok(Primary { host: host.clone(), history: history_of(&mut replication).await?, started })
+            Ok(Primary {
+                host: host.clone(),
+                history: history_of(&mut replication).await?,
+                started,
+            })
         };
         timeout(LOGIN_TIMEOUT, ask).await.map_err(|_| failed("it does not answer"))?
     }

@@ -11,8 +11,8 @@ use weir_net::{Address, Socket};
 use weir_txn::Gateway;
 use weir_types::{Error, Result, SqlState};
 
-use super::primary::{Choice, History};
 use super::options::{ConnectionOptions, invalid};
+use super::primary::{Choice, History};
 use super::tls::Encryption;
 use super::{Connection, login};
 use crate::limits::{LOGIN_TIMEOUT, message_bytes};

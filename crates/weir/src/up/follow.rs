@@ -60,8 +60,13 @@ impl Follow {
                 "this cluster follows publication {}. Choose another --dir",
                 followed.join(", ")
             );
-            let reconnect = format!("ALTER SUBSCRIPTION {NAME} CONNECTION {}", literal(&connection));
-            client.batch_execute(&reconnect).await.map_err(explain).context("cannot follow by this URL")?;
+            let reconnect =
+                format!("ALTER SUBSCRIPTION {NAME} CONNECTION {}", literal(&connection));
+            client
+                .batch_execute(&reconnect)
+                .await
+                .map_err(explain)
+                .context("cannot follow by this URL")?;
             if let Some(collation) = &collation {
                 let alter = format!("ALTER SUBSCRIPTION {NAME} SET ({collation})");
                 client.batch_execute(&alter).await.map_err(explain)?;

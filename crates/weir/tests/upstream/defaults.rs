@@ -3,7 +3,7 @@
 use postgres::{Client, NoTls};
 use weir_harness::wait_for;
 
-use crate::{Pair, answer, small};
+use crate::{Pair, answer, configure, small};
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY)";
 const LEVEL: &str = "default_transaction_isolation";
@@ -25,12 +25,6 @@ impl Pair {
     fn level_of_a_new_session(&self) -> String {
         answer(&mut self.cluster.workers[0].connect().unwrap(), &format!("SHOW {LEVEL}")).unwrap()
     }
-
-    fn configure(&mut self, name: &str, value: &str) {
-        self.there(&format!("ALTER SYSTEM SET {name} = '{value}'"));
-        self.there("SELECT pg_reload_conf()");
-        self.await_there(&format!("SHOW {name}"), value);
-    }
 }
 
 #[test]
@@ -38,7 +32,7 @@ fn the_isolation_level_is_kept_wherever_it_was_set() {
     let check = |scope: &str, configured: &str| {
         let mut pair = Pair::managing(&format!("{TABLE}; CREATE ROLE app LOGIN"));
         pair.here("CREATE ROLE app LOGIN");
-        pair.configure(LEVEL, configured);
+        configure(&pair.postgres, LEVEL, configured);
         if !scope.is_empty() {
             pair.there(&format!("ALTER {scope} SET {LEVEL} = 'repeatable read'"));
         }
@@ -73,7 +67,7 @@ fn so_are_other_settings_that_change_what_statements_mean() {
          ALTER ROLE app SET intervalstyle = postgres; ALTER ROLE app SET timezone = 'Europe/Paris';
          ALTER ROLE app IN DATABASE weir SET timezone = 'UTC'; ALTER ROLE app SET default_transaction_read_only = true"
     ));
-    pair.configure("intervalstyle", "iso_8601");
+    configure(&pair.postgres, "intervalstyle", "iso_8601");
     pair.there("ALTER DATABASE weir SET timezone = 'Asia/Tokyo'");
     let refusal = pair.refused("DROP SUBSCRIPTION site", "55000");
     assert!(refusal.contains("role app") && !refusal.contains("stranger"), "{refusal}");
@@ -106,7 +100,7 @@ fn one_that_weir_lacks_or_has_been_given_otherwise_must_be_given_up() {
 #[test]
 fn the_last_that_were_seen_serve_if_the_upstream_has_died() {
     let mut pair = Pair::following(small(), TABLE);
-    pair.configure(LEVEL, "repeatable read");
+    configure(&pair.postgres, LEVEL, "repeatable read");
     // The index shows that Weir has looked at the upstream since.
     for index in ["first", "second"] {
         pair.there(&format!("CREATE INDEX {index} ON t (id)"));
@@ -132,4 +126,42 @@ fn no_worker_takes_a_write_before_it_has_the_new_default() {
     });
     pair.here("DROP SUBSCRIPTION site");
     assert!(writer.join().unwrap().contains("read committed"));
+}
+
+#[test]
+fn checks_go_by_the_upstreams_time_zone() {
+    let mut pair = Pair::managing(
+        "ALTER DATABASE weir SET timezone = 'America/New_York'; SET timezone = 'America/New_York';
+         CREATE TABLE orders (placed timestamptz, day date CHECK (day = placed::date)); INSERT INTO orders VALUES ('2026-03-02 22:00', '2026-03-02');
+         CREATE ROLE app LOGIN; GRANT INSERT ON orders TO app; ALTER ROLE app SET timezone = 'Asia/Tokyo'",
+    );
+    pair.here("CREATE ROLE app LOGIN");
+    assert!(pair.refused("DROP SUBSCRIPTION site", "55000").contains("role app has another"));
+    pair.there("ALTER ROLE app RESET timezone");
+    pair.here("DROP SUBSCRIPTION site");
+    pair.weir = pair.cluster.workers[0].connect().unwrap();
+    for day in ["2026-03-02", "2026-03-03"] {
+        pair.assert_alike(&[&format!("INSERT INTO orders VALUES ('2026-03-02 21:00', '{day}')")]);
+    }
+}
+
+#[test]
+fn custom_settings_come_from_the_servers_files_too() {
+    for (role, names) in [("weir", &["app.region", "app.unused"][..]), ("app", &["app.region"])] {
+        let mut pair = Pair::apart(
+            small(),
+            "CREATE TABLE t (region text DEFAULT current_setting('app.region', true)); CREATE PUBLICATION site FOR TABLE t;
+             CREATE ROLE app LOGIN REPLICATION; GRANT SELECT ON t TO app",
+        );
+        pair.postgres
+            .write_file("postgresql.conf", "app.region = 'eu'\napp.unused = 'eu'\n")
+            .unwrap();
+        pair.there("SELECT pg_reload_conf()");
+        pair.await_there("SELECT current_setting('app.region', true)", "eu");
+        pair.here(&pair.subscription().replace("weir@", &format!("{role}@")));
+        pair.here("DROP SUBSCRIPTION site");
+        for name in names {
+            assert_eq!(pair.in_new_sessions("weir", &format!("SHOW {name}")), ["eu"; 2], "{role}");
+        }
+    }
 }

@@ -265,7 +265,7 @@ fn a_backup_has_the_upstreams_commits_or_says_that_it_may_not() {
 }
 
 #[test]
-fn an_upstream_that_comes_back_on_an_old_disk_is_copied_again() {
+fn an_upstream_that_comes_back_on_an_old_disk_is_copied_again_once_that_is_asked_for() {
     let mut pair = Pair::following(small(), "CREATE TABLE t (id int PRIMARY KEY)");
     pair.there("INSERT INTO t VALUES (1)");
     pair.assert_same(&["t"]);
@@ -276,6 +276,10 @@ fn an_upstream_that_comes_back_on_an_old_disk_is_copied_again() {
 
     pair.cluster.workers[0].kill().unwrap();
     resume_on_the_old_disk(&mut pair, "INSERT INTO t VALUES (3)");
+    pair.await_error("gone back in time");
+    assert_eq!(pair.here("SET weir.max_staleness = '1h'; TABLE t"), "1\n2");
+    pair.here("RESET weir.max_staleness");
+    pair.accept_loss();
     pair.assert_same(&["t"]);
 }
 
@@ -484,12 +488,16 @@ fn a_migration_that_the_upstream_has_lost_is_lost_here_too() {
         pair.assert_same(&["t"]);
         pair.cluster.workers[0].kill().unwrap();
         resume_on_the_old_disk(&mut pair, &second);
+        // Weir has copied the rows that this one wrote.
+        if migration.contains("USING") {
+            pair.accept_loss();
+        }
         pair.assert_same(&["t"]);
     }
 }
 
 #[test]
-fn a_role_that_may_emit_no_logical_message_follows_and_keeps_no_lost_migration() {
+fn a_role_must_be_able_to_emit_logical_messages_and_then_keeps_no_lost_migration() {
     let mut pair = Pair::apart(
         small(),
         "CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION site FOR TABLE t;
@@ -502,7 +510,11 @@ fn a_role_that_may_emit_no_logical_message_follows_and_keeps_no_lost_migration()
         functions.replace('\n', ", ")
     ));
     pair.here(&format!("SET statement_timeout = {}", weir_harness::PATIENCE.as_millis()));
-    pair.here(&pair.subscription().replace("weir@", "app@"));
+    let create = pair.subscription().replace("weir@", "app@");
+    let refusal = answer(&mut pair.weir, &create).unwrap_err();
+    assert_eq!(refusal.code().code(), "55000");
+    pair.there(refusal.hint().unwrap().trim_start_matches("Run ").trim_end_matches(" there."));
+    pair.here(&create);
     pair.there("INSERT INTO t VALUES (1)");
     // The log then ends in what no commit has flushed.
     pair.there("BEGIN; INSERT INTO t VALUES (2)");

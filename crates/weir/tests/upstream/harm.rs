@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, TryRecvError};
 use anyhow::{Context, ensure};
 use weir_harness::{Options, PATIENCE, wait_for};
 
-use crate::{Pair, answer, small};
+use crate::{Pair, answer, configure, small};
 
 #[test]
 fn a_copy_gives_way_to_a_migration() {
@@ -165,6 +165,8 @@ fn the_upstream_gives_up_the_slot_of_a_stopped_weir_before_its_log_grows_large()
         "SELECT count(*) FROM pg_replication_slots",
         "FROM pg_stat_activity WHERE application_name LIKE 'watchdog%' AND state = 'active'",
     );
+    configure(&pair.postgres, "max_slot_wal_keep_size", "-1");
+    pair.await_there(&format!("SELECT count(*) {watchdogs} AND query ~ 'LOOP'"), "1");
     assert_eq!(pair.there(&format!("SELECT pg_terminate_backend(pid, 60000) {watchdogs}")), "t");
     pair.await_there(&format!("SELECT count(*) {watchdogs} AND query ~ 'LOOP'"), "1");
     for (segments, kept) in [(2, "1"), (6, "0")] {
@@ -191,9 +193,8 @@ fn a_connection_that_applies_nothing_does_not_renew_the_slot() {
     let mut pair = Pair::managing("CREATE TABLE t (id serial PRIMARY KEY)");
     pair.there("ALTER SYSTEM SET max_wal_size = 32");
     pair.there("SELECT pg_reload_conf()");
-    // The watchdog reads no new setting, so it is started again.
+    configure(&pair.postgres, "max_slot_wal_keep_size", "-1");
     let watchdog = "FROM pg_stat_activity WHERE application_name LIKE 'watchdog%'";
-    pair.there(&format!("SELECT pg_terminate_backend(pid, 60000) {watchdog}"));
     pair.await_there(&format!("SELECT wait_event {watchdog}"), "PgSleep");
     pair.cluster.workers[0].pause().unwrap();
     for _ in 0..6 {
@@ -261,4 +262,31 @@ fn a_table_that_is_never_free_is_followed_if_its_transactions_are_short() {
     );
     pair.there("ALTER TABLE a DROP CONSTRAINT a_pkey; UPDATE a SET id = 2");
     pair.assert_same(&["a"]);
+}
+
+#[test]
+fn an_upstream_must_bound_the_log_that_it_keeps() {
+    const BOUND: &str = "max_slot_wal_keep_size";
+    let mut pair = Pair::apart(small(), "CREATE TABLE t (id serial PRIMARY KEY)");
+    let create = format!("{} WITH (manage_publication)", pair.subscription());
+    configure(&pair.postgres, BOUND, "-1");
+    assert!(pair.refused(&create, "55000").contains(BOUND));
+    assert_eq!(pair.there("TABLE pg_publication; TABLE pg_replication_slots"), "");
+    configure(&pair.postgres, BOUND, "32MB");
+    pair.here(&create);
+    let is_named = format!("SELECT problems::text LIKE '%{BOUND}%' FROM weir_health");
+    for (value, named) in [("-1", "t"), ("32MB", "f")] {
+        configure(&pair.postgres, BOUND, value);
+        pair.await_answer(&is_named, named);
+    }
+    pair.while_away(|pair| {
+        pair.postgres.crash();
+        pair.postgres.restart().unwrap();
+        pair.upstream = pair.postgres.connect().unwrap();
+        for _ in 0..4 {
+            pair.there("INSERT INTO t DEFAULT VALUES; SELECT pg_switch_wal()");
+        }
+        assert_eq!(pair.there("CHECKPOINT; SELECT wal_status FROM pg_replication_slots"), "lost");
+    });
+    pair.assert_same(&["t"]);
 }

@@ -15,7 +15,11 @@ mod failures;
 mod generated;
 mod harm;
 mod health;
+mod history;
 mod identity;
+mod inventory;
+mod link;
+mod meaning;
 mod migrations;
 mod partitions;
 mod reads;
@@ -23,6 +27,7 @@ mod replica_identities;
 mod rows;
 mod schema;
 mod setup;
+mod sizes;
 mod standby;
 mod tls;
 mod upgrade;
@@ -45,7 +50,23 @@ struct Pair {
 }
 
 fn start_postgres() -> Postgres {
-    Postgres::start_with(&["fsync=off", "wal_level=logical", "autovacuum=off"], None).unwrap()
+    let settings =
+        ["fsync=off", "wal_level=logical", "autovacuum=off", "max_prepared_transactions=1"];
+    let postgres = Postgres::start_with(&settings, None).unwrap();
+    configure(&postgres, "max_slot_wal_keep_size", "10GB");
+    postgres
+}
+
+/// Sets a setting of the server, and waits until new sessions have it.
+fn configure(postgres: &Postgres, name: &str, value: &str) {
+    let mut client = postgres.connect().unwrap();
+    client.batch_execute(&format!("ALTER SYSTEM SET {name} = '{value}'")).unwrap();
+    client.batch_execute("SELECT pg_reload_conf()").unwrap();
+    wait_for(name, || {
+        ensure!(answer(&mut client, &format!("SHOW {name}"))? == value);
+        Ok(())
+    })
+    .unwrap();
 }
 
 fn small() -> Options {
@@ -77,6 +98,19 @@ impl Pair {
     fn managing(sql: &str) -> Pair {
         let mut pair = Pair::apart(small(), sql);
         pair.here(&format!("{} WITH (manage_publication)", pair.subscription()));
+        pair
+    }
+
+    /// The upstream is a database that has been made with these `options` and has run `sql`. Weir manages its publication.
+    fn managing_database(options: &str, sql: &str) -> Pair {
+        let mut pair =
+            Pair::apart(small(), &format!("CREATE DATABASE site TEMPLATE template0 {options}"));
+        let url = format!("postgres://weir@{}/site", pair.postgres.sql());
+        pair.upstream = Client::connect(&url, postgres::NoTls).unwrap();
+        pair.there(sql);
+        pair.here(&format!(
+            "CREATE SUBSCRIPTION site CONNECTION '{url}' PUBLICATION site WITH (manage_publication)"
+        ));
         pair
     }
 
@@ -188,6 +222,22 @@ impl Pair {
             &format!("SELECT state FROM weir_subscription_tables WHERE name = 'public.{table}'"),
             state,
         );
+    }
+
+    /// Waits until the subscription's last error has these `words`.
+    #[track_caller]
+    fn await_error(&mut self, words: &str) {
+        self.await_answer(
+            &format!("SELECT last_error LIKE '%{words}%' FROM weir_subscriptions"),
+            "t",
+        );
+    }
+
+    /// Has Weir give up the commits that its upstream has been found to lack.
+    #[track_caller]
+    fn accept_loss(&mut self) {
+        self.await_error("lacks commits that Weir has");
+        self.here("ALTER SUBSCRIPTION site SET (copy_again)");
     }
 
     /// A new cluster that has been restored from a backup of this one, and what the backup printed.

@@ -310,3 +310,48 @@ fn a_key_can_be_replaced_by_a_deferrable_one_of_its_name() {
     }
     names.iter().for_each(|t| pair.await_answer(&format!("TABLE {t}"), "1|1"));
 }
+
+#[test]
+fn a_view_passes_to_the_column_that_has_taken_the_name_of_its_own() {
+    let mut pair = Pair::managing(
+        "CREATE TABLE items (id int PRIMARY KEY, price int, name text); INSERT INTO items VALUES (1, 5, 'eel')",
+    );
+    pair.here("CREATE MATERIALIZED VIEW prices AS SELECT name, price FROM items; CREATE VIEW total AS SELECT sum(price) FROM prices");
+    pair.here("CREATE VIEW placed AS SELECT b FROM items i (a, b, c)");
+    for (migration, price) in [
+        (
+            "ALTER TABLE items ADD cents int; UPDATE items SET cents = 500; ALTER TABLE items DROP price; ALTER TABLE items RENAME cents TO price",
+            "500",
+        ),
+        ("ALTER TABLE items DROP name, ADD name text DEFAULT 'eel'", "500"),
+        ("DROP TABLE items; CREATE TABLE items AS SELECT 'eel' AS name, 7 AS price, 1 AS id", "7"),
+    ] {
+        pair.there(migration);
+        pair.assert_same(&["items"]);
+        assert_eq!(
+            pair.here("BEGIN; TABLE prices; TABLE total; COMMIT"),
+            format!("{price}\neel|{price}")
+        );
+        pair.refused("TABLE placed", "42703");
+    }
+}
+
+#[test]
+fn a_view_that_cannot_be_read_stops_no_other_table_beneath_it() {
+    let mut pair = Pair::managing(
+        "CREATE TABLE stories (id int PRIMARY KEY, title varchar(80)); INSERT INTO stories VALUES (1, 'Eels');
+         CREATE TABLE votes (story int PRIMARY KEY, weight int)",
+    );
+    pair.here("CREATE VIEW scores AS SELECT story, weight FROM votes; CREATE VIEW page AS SELECT id, title, weight FROM stories LEFT JOIN scores ON story = id");
+    pair.there("ALTER TABLE votes DROP weight");
+    pair.assert_same(&["votes"]);
+    for change in
+        ["ALTER title TYPE varchar(200)", "ALTER id TYPE int8", "ADD n int", "RENAME title TO name"]
+    {
+        pair.there(&format!("ALTER TABLE stories {change}"));
+        pair.assert_same(&["stories"]);
+    }
+    pair.refused("TABLE page", "42703");
+    pair.here("CREATE OR REPLACE VIEW scores AS SELECT story, 0 AS weight FROM votes");
+    assert_eq!(pair.here("TABLE page"), "1|Eels|NULL");
+}

@@ -266,3 +266,41 @@ fn a_cancelled_subscription_leaves_no_table_though_some_were_whole() {
     assert_eq!(making.join().unwrap().unwrap_err().code().code(), "57014");
     pair.refused("TABLE a", "42P01");
 }
+
+#[test]
+fn up_obeys_the_options_that_it_is_resumed_with() {
+    let (postgres, dir, ports) =
+        (start_postgres(), tempfile::tempdir().unwrap(), Ports::claim(21).unwrap());
+    let mut upstream = postgres.connect().unwrap();
+    upstream.batch_execute("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    for (options, flags, is_taken) in [
+        ("", &[][..], true),
+        ("?sslmode=verify-full", &[], false),
+        ("", &["--publication", "other"], false),
+        ("?application_name=anew", &[], true),
+    ] {
+        let mut command = Command::new(WEIR);
+        command
+            .args(["up", "--workers", "1", "--log-nodes", "1", "--memory", "256MiB", "--dir"])
+            .arg(dir.path());
+        command.args(["--port", &ports.address(0).port().to_string()]).args(flags);
+        command.args(["--follow", &format!("postgres://weir@{}/weir{options}", postgres.sql())]);
+        let mut up = Up(command.stdout(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(up.0.stdout.take().unwrap()).lines();
+        assert_eq!(
+            lines.any(|line| line.unwrap().starts_with("ready")),
+            is_taken,
+            "{options} {flags:?}"
+        );
+        if let Some((_, name)) = options.split_once("application_name=") {
+            wait_for("the new connection", || {
+                anyhow::ensure!(
+                    answer(&mut upstream, "SELECT application_name FROM pg_stat_replication")?
+                        == name
+                );
+                Ok(())
+            })
+            .unwrap();
+        }
+    }
+}

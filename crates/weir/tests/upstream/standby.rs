@@ -123,5 +123,7 @@ fn of_several_hosts_the_primary_is_followed() {
     );
     pair.upstream = other.connect().unwrap();
     assert_eq!(pair.there("SELECT pg_promote(true, 120)"), "t");
+    pair.await_error("it is another server");
+    pair.accept_loss();
     pair.assert_same(&["notes"]);
 }

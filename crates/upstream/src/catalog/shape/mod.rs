@@ -11,7 +11,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use weir_cluster::SubscriptionDefinition;
-use weir_plan::Followed;
+use weir_plan::{Followed, RowSecurity};
 use weir_types::{Error, Result, Type};
 
 use super::{
@@ -80,6 +80,11 @@ pub struct Shape {
     /// The default collation of its database. Release 0.3 did not record this.
     #[serde(default)]
     pub locale: Option<Locale>,
+    /// The encoding of its database, and whether it has policies. Release 0.4 recorded neither.
+    #[serde(default)]
+    pub encoding: Option<String>,
+    #[serde(default)]
+    pub row_security: Option<RowSecurity>,
 }
 
 /// What a collation does, as far as Weir is concerned.
@@ -93,55 +98,64 @@ pub struct Locale {
     pub has_ascii_cases: bool,
 }
 
-/// A published column. One of a domain has the type beneath that.
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// A published column. One of a domain has the type beneath that. Every node keeps these, so what is usual is left out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ColumnShape {
     pub number: i16,
     pub name: String,
     /// The transaction that last altered it.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     version: u32,
     type_oid: u32,
     pub type_name: String,
     /// The type that the stream names, which may be a domain.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     declared_oid: Option<u32>,
     /// As SQL for the upstream.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub collation: Option<String>,
     /// What that does. Release 0.3 did not record this.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub locale: Option<Locale>,
     /// If it is an array of a domain, the oid and the name of the array of the type beneath that.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub base_array: Option<(u32, String)>,
     /// Changes with any label or attribute within its type.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     type_digest: String,
     /// What release 0.2 has in place of that: a sum, which two changes can leave alone. It is zero if there are none.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     type_versions: u64,
     /// Changes with the name of any relation, type or other object, if its values are printed as those.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     relation_names: u64,
     /// The name and the schema of the extension that has its type, if Weir has that too.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub extension: Option<(String, String)>,
     /// Whether its collation is called `C` or `POSIX`, and whether it has the cases of those under any name.
     is_ascii: bool,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub has_ascii_cases: bool,
     /// Whether its collation takes some different strings for equal.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     is_nondeterministic: bool,
     pub not_null: bool,
     /// The values of a generated column are not published, so Weir computes them.
     pub is_generated: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub generation: Option<Generation>,
     /// Its value in the rows that are older than it, unless that is NULL. Partitions may differ in this.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub missing: Vec<String>,
     /// Its type, or that of its elements, if that is an enum.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub enumeration: Option<EnumShape>,
     /// What Weir could not prove when the column or its type last changed.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub doubt: Option<Doubt>,
 }
 
@@ -420,18 +434,28 @@ impl Shape {
         Some(provisos)
     }
 
-    /// Whether all its text has the collations that it had in `old`.
-    pub fn has_locales_of(&self, old: &Shape) -> bool {
+    /// Whether its table is to have the same [marks](crate::marks) as by `old`.
+    pub fn has_marks_of(&self, old: &Shape) -> bool {
         let mut pairs = self.columns.iter().zip(&old.columns);
-        self.locale == old.locale && pairs.all(|(new, old)| new.locale == old.locale)
+        (&self.locale, &self.encoding, self.row_security)
+            == (&old.locale, &old.encoding, old.row_security)
+            && pairs.all(|(new, old)| new.locale == old.locale)
     }
 
-    /// Whether it differs from `old` only in how it is published or ordered, so that a change means the same under both.
+    /// Whether it differs from `old` only in how it is published, guarded or ordered, so that a change means the same under both.
     pub fn has_stream_of(&self, old: &Shape) -> bool {
         let definition = |shape: &Shape| {
             let (lineage, logs_whole_rows, logged_keys, locale) = Default::default();
-            let mut shape =
-                Shape { lineage, logs_whole_rows, logged_keys, locale, ..shape.clone() };
+            let (encoding, row_security) = Default::default();
+            let mut shape = Shape {
+                lineage,
+                logs_whole_rows,
+                logged_keys,
+                locale,
+                encoding,
+                row_security,
+                ..shape.clone()
+            };
             shape.columns.iter_mut().for_each(|it| it.locale = None);
             shape.parts.iter_mut().for_each(|it| it.listings.clear());
             shape.encode()

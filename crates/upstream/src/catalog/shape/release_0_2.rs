@@ -8,6 +8,9 @@ use weir_types::Type;
 
 use super::{ASCII, ColumnShape, Shape};
 
+/// Release 0.4 recorded the same proof as 0.3, and kept the rows of that.
+const KEYS_PROVED: u32 = 5;
+
 impl Shape {
     pub fn is_of_release_0_2(&self) -> bool {
         self.server.is_empty()
@@ -15,7 +18,13 @@ impl Shape {
 
     /// The same, for rows that are known to be right.
     pub fn proved(&self) -> Shape {
-        Shape { proved_in: Verification::FIRST_SOUND_FORMAT, ..self.clone() }
+        Shape { proved_in: KEYS_PROVED, ..self.clone() }
+    }
+
+    /// The same as unverified, if release 0.3 may have replaced one of its rows by another.
+    pub fn with_keys_doubted(self) -> Option<Shape> {
+        let is_trusted = (Verification::FIRST_SOUND_FORMAT..KEYS_PROVED).contains(&self.proved_in);
+        (is_trusted && self.may_confuse_keys()).then_some(Shape { proved_in: 0, ..self })
     }
 
     /// One of release 0.2, with the rest as in the `present` shape of its table. The two then differ wherever that release

@@ -344,3 +344,22 @@ fn it_is_marked_even_while_the_upstream_is_away_and_then_as_it_should_be() {
     pair.assert_views_go_by_code_point();
     assert_eq!(pair.recopies(), 0);
 }
+
+#[test]
+fn no_migration_after_the_cutover_changes_the_order() {
+    let mut pair = Pair::managing_database(
+        ENGLISH,
+        "CREATE TABLE t (id int PRIMARY KEY, name varchar(80), n int)",
+    );
+    pair.here("DROP SUBSCRIPTION site");
+    pair.here("ALTER TABLE t ALTER name TYPE varchar(200), ADD nick text, ADD tags text[], ADD code text COLLATE \"C\"");
+    pair.here("ALTER TABLE t ALTER n TYPE text");
+    pair.here("CREATE TABLE later (name text)");
+    for ordered in ["name FROM t", "nick FROM t", "tags FROM t", "n FROM t", "name FROM later"] {
+        assert!(pair.refused(&format!("SELECT {ordered} ORDER BY 1"), "0A000").contains("en-US"));
+    }
+    pair.here("ALTER TABLE t ALTER name TYPE text COLLATE \"C\"");
+    pair.here("SELECT name, code FROM t ORDER BY 1, 2");
+    pair.here("ALTER TABLE t SET (collation = 'C'); ALTER TABLE later SET (collation = 'C'); CREATE TABLE own (name text)");
+    pair.here("SELECT nick FROM t, own ORDER BY nick, own.name");
+}

@@ -1,0 +1,135 @@
+//! Through failovers, Weir keeps to one server, and never gives up a commit that it has unless it is told to.
+
+use std::process::Command;
+use std::time::Duration;
+
+use weir_harness::Postgres;
+
+use crate::link::Link;
+use crate::{Pair, answer, small, start_postgres};
+
+const ORDERS: &str =
+    "CREATE TABLE orders (id serial PRIMARY KEY, n int); INSERT INTO orders (n) VALUES (0)";
+const MORE: &str = "INSERT INTO orders (n) SELECT generate_series(1, 100)";
+const COUNT: &str = "SELECT count(*) FROM orders";
+
+impl Pair {
+    fn follow_hosts(&mut self, hosts: &str) {
+        self.here(&format!("CREATE SUBSCRIPTION site CONNECTION 'postgres://weir@{hosts}/weir' PUBLICATION site WITH (manage_publication)"));
+    }
+
+    /// Makes `other` a primary on a new timeline, with all that the upstream has by now.
+    fn promote_copy(&self, other: &mut Postgres) {
+        other.crash();
+        let script = r#"rm -r "$0"/*; pg_basebackup -d "$1" -D "$0" -N -c fast; touch "$0/standby.signal"; chown -R --reference="$0" "$0""#;
+        let mut shell = Command::new("sh");
+        shell.args(["-ec", script]).arg(other.data_folder());
+        assert!(
+            shell
+                .arg(format!("postgres://weir@{}/weir", self.postgres.sql()))
+                .status()
+                .unwrap()
+                .success()
+        );
+        other.restart().unwrap();
+        assert_eq!(
+            answer(&mut other.connect().unwrap(), "SELECT pg_promote(true, 120)").unwrap(),
+            "t"
+        );
+    }
+
+    /// A follower of an address that can be pointed at the other server, which is stopped.
+    fn behind_a_link() -> (Pair, Link, Postgres) {
+        let mut pair = Pair::apart(small(), ORDERS);
+        let link = Link::new(pair.postgres.sql(), Duration::ZERO);
+        pair.follow_hosts(&link.address.to_string());
+        (pair, link, start_postgres())
+    }
+
+    /// A follower of two hosts, of which the second has just been promoted beside the first.
+    fn with_two_primaries() -> (Pair, Postgres) {
+        let (mut pair, mut second) = (Pair::apart(small(), ORDERS), start_postgres());
+        pair.follow_hosts(&format!("{},{}", pair.postgres.sql(), second.sql()));
+        pair.promote_copy(&mut second);
+        pair.upstream = second.connect().unwrap();
+        (pair, second)
+    }
+}
+
+#[test]
+fn neither_a_restart_nor_a_cutover_goes_back_to_the_old_primary() {
+    let (mut pair, mut second) = Pair::with_two_primaries();
+    pair.postgres.crash();
+    pair.there(&format!("{MORE}; ALTER TABLE orders ADD UNIQUE (n)"));
+    pair.await_answer(COUNT, "101");
+    pair.postgres.restart().unwrap();
+    pair.while_away(|_| {});
+    assert_eq!(pair.here(COUNT), "101");
+
+    second.crash();
+    pair.await_error("does not follow from timeline 2");
+    assert_eq!(pair.here(&format!("SET weir.max_staleness = '1h'; {COUNT}")), "101");
+    pair.refused("DROP SUBSCRIPTION site", "55000");
+    second.restart().unwrap();
+    pair.upstream = second.connect().unwrap();
+    pair.await_answer("SELECT state FROM weir_subscriptions", "following");
+    pair.here("DROP SUBSCRIPTION site");
+    pair.assert_alike(&["INSERT INTO orders (n) VALUES (1)", "SELECT nextval('orders_id_seq')"]);
+    assert_eq!(pair.there("TABLE pg_replication_slots"), "");
+}
+
+#[test]
+fn a_cutover_is_refused_while_another_host_has_been_promoted() {
+    let (mut pair, _second) = Pair::with_two_primaries();
+    pair.there(MORE);
+    assert!(pair.refused("DROP SUBSCRIPTION site", "55000").contains("has been promoted"));
+    pair.postgres.crash();
+    pair.await_answer(COUNT, "101");
+}
+
+#[test]
+fn an_address_that_leads_to_a_new_primary_is_followed_there() {
+    let (mut pair, link, mut second) = Pair::behind_a_link();
+    pair.promote_copy(&mut second);
+    link.point_at(second.sql());
+    answer(&mut second.connect().unwrap(), MORE).unwrap();
+    if let Err(refusal) = answer(&mut pair.weir, "DROP SUBSCRIPTION site") {
+        assert_eq!(refusal.code().code(), "55000");
+        pair.await_answer(COUNT, "101");
+    }
+    assert_eq!(pair.here(COUNT), "101");
+}
+
+#[test]
+fn a_failover_that_loses_a_write_waits_for_the_operator() {
+    let (mut pair, link, mut second) = Pair::behind_a_link();
+    pair.promote_copy(&mut second);
+    pair.there(MORE);
+    assert_eq!(pair.here(COUNT), "101");
+    pair.postgres.crash();
+    link.point_at(second.sql());
+    pair.upstream = second.connect().unwrap();
+    pair.await_error("its timeline 2 began at");
+    assert_eq!(pair.here(&format!("SET weir.max_staleness = '1h'; {COUNT}")), "101");
+    pair.here("RESET weir.max_staleness");
+    pair.accept_loss();
+    pair.there("INSERT INTO orders (n) VALUES (7)");
+    pair.assert_same(&["orders"]);
+}
+
+#[test]
+fn a_copy_says_which_transaction_it_waits_for() {
+    let mut pair = Pair::managing(ORDERS);
+    let url = format!("postgres://weir@{}/postgres", pair.postgres.sql());
+    let mut other = postgres::Client::connect(&url, postgres::NoTls).unwrap();
+    let pid =
+        answer(&mut other, "BEGIN; CREATE TABLE scratch (); SELECT pg_backend_pid()").unwrap();
+    pair.there("VACUUM FULL orders");
+    let awaited = format!("process {pid} in database postgres");
+    pair.await_error(&awaited);
+    assert!(pair.here("SELECT error FROM weir_subscription_tables").contains(&awaited));
+    assert!(pair.problems().contains(&awaited));
+    answer(&mut other, "COMMIT").unwrap();
+    pair.await_answer(COUNT, "1");
+    assert_eq!(pair.here("SELECT last_error FROM weir_subscriptions"), "NULL");
+}

@@ -1,0 +1,92 @@
+//! A statement means what it does at the upstream, or gets an error: under row security, and in another encoding.
+
+use crate::{Pair, answer};
+
+#[test]
+fn a_table_with_row_security_is_refused_to_the_roles_that_it_would_bind() {
+    let mut pair =
+        Pair::managing("CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO notes VALUES (1)");
+    pair.here(
+        "CREATE ROLE ann; GRANT CREATE ON SCHEMA public TO ann; CREATE VIEW shown AS TABLE notes; GRANT SELECT ON notes, shown TO ann;
+         SET ROLE ann; CREATE MATERIALIZED VIEW own AS TABLE notes",
+    );
+    let reads = |pair: &mut Pair| {
+        pair.here("RESET ROLE; TABLE notes; SET ROLE ann");
+        let reads = ["TABLE notes", "TABLE own", "TABLE shown"];
+        let codes = reads.map(|sql| {
+            answer(&mut pair.weir, sql).unwrap_or_else(|it| it.code().code().to_owned())
+        });
+        pair.here("RESET ROLE");
+        codes.join(" ")
+    };
+    let prepared = pair.weir.prepare("TABLE notes").unwrap();
+    pair.there("ALTER TABLE notes ENABLE ROW LEVEL SECURITY");
+    assert_eq!(pair.weir.query(&prepared, &[]).unwrap_err().code().unwrap().code(), "42501");
+    assert_eq!(reads(&mut pair), "42501 42501 1");
+
+    let (restored, _) = pair.backed_up_and_restored();
+    let refusal = answer(&mut restored.workers[0].connect().unwrap(), "SET ROLE ann; TABLE notes")
+        .unwrap_err();
+    assert!(refusal.hint().unwrap().contains("DISABLE ROW LEVEL SECURITY"));
+
+    pair.here("ALTER TABLE notes OWNER TO ann");
+    assert_eq!(reads(&mut pair), "1 1 1");
+    pair.there("ALTER TABLE notes FORCE ROW LEVEL SECURITY");
+    assert_eq!(reads(&mut pair), "42501 42501 1");
+    pair.here("ALTER TABLE notes DISABLE ROW LEVEL SECURITY");
+    pair.there("VACUUM FULL notes");
+    assert_eq!(reads(&mut pair), "1 1 1");
+}
+
+const TOWNS: &str = "CREATE TABLE towns (id int PRIMARY KEY, name text, data jsonb); INSERT INTO towns VALUES (1, 'Lübeck', '{\"k\": 1}')";
+const OF_BYTES: [&str; 5] = [
+    "md5(name)",
+    "octet_length(name)",
+    "sha256(name::bytea)",
+    "hashtext(name)",
+    "md5(data ->> 'k' || 'é')",
+];
+const OF_CHARACTERS: [&str; 6] = [
+    "length(name)",
+    "substr(name, 4)",
+    "strpos(name, 'e')",
+    "name LIKE '______'",
+    "name ~ '^.{6}$'",
+    "name::varchar(4)",
+];
+const OF_STRINGS: [&str; 5] = [
+    "name || 'é'",
+    "name LIKE 'Lü%'",
+    "upper(name)",
+    "data ->> 'k'",
+    "md5(convert_to(name, 'UTF8'))",
+];
+
+#[test]
+fn what_goes_by_another_encoding_is_refused_until_that_is_given_up() {
+    let query = |it: &&str| format!("SELECT {it} FROM towns");
+    for (encoding, has_characters) in [("LATIN1", true), ("SQL_ASCII", false)] {
+        let mut pair = Pair::managing_database(&format!("ENCODING '{encoding}' LOCALE 'C'"), TOWNS);
+        for sql in
+            OF_STRINGS.iter().chain(OF_CHARACTERS.iter().filter(|_| has_characters)).map(query)
+        {
+            pair.assert_alike(&[&sql]);
+        }
+        for sql in
+            OF_BYTES.iter().chain(OF_CHARACTERS.iter().filter(|_| !has_characters)).map(query)
+        {
+            assert!(pair.refused(&sql, "0A000").contains(encoding), "{sql}");
+        }
+        pair.there("CREATE TABLE codes (code char(8) CONSTRAINT short CHECK (octet_length(code) < 20)); INSERT INTO codes VALUES ('Köln')");
+        if !has_characters {
+            pair.await_state("codes", "stopped");
+            pair.there("UPDATE codes SET code = 'Kiel'");
+        }
+        pair.await_state("codes", "following");
+        pair.assert_same(&["codes"]);
+        assert!(pair.refused("DROP SUBSCRIPTION site", "55000").contains("short"));
+        pair.here("ALTER TABLE towns SET (encoding = 'UTF8')");
+        pair.there("ALTER TABLE towns ADD n int");
+        assert_eq!(pair.here("SELECT octet_length(name), n FROM towns"), "7|NULL");
+    }
+}
