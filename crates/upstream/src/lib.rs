@@ -21,6 +21,7 @@ mod enums;
 mod follow;
 mod history;
 mod indexes;
+mod letters;
 mod limits;
 mod marks;
 mod mirror;

@@ -175,7 +175,12 @@ pub fn rebuild(
         subscription: id,
         name,
         shape: shape.proved().encode(),
-        dependents: dependents.encode(),
+        // Its copy will search every row.
+        dependents: Dependents {
+            letters_sought: shape.other_letters.clone(),
+            ..dependents.clone()
+        }
+        .encode(),
     };
     editor.mark(&*editor.table(shape)?, Some(mark));
     enums::drop_replaced(editor);

@@ -226,6 +226,10 @@ fn a_copy_that_is_ahead_of_the_other_tables_does_not_outlive_the_upstreams_disk(
 
     // A commit before the subscription's position would give the loss away.
     resume_on_the_old_disk(&mut pair, "SELECT");
+    // Unless the applier gave up, the copy has a row that is lost.
+    if pair.here("SELECT state FROM weir_subscription_tables") == "catching up" {
+        pair.accept_loss();
+    }
     pair.assert_same(&["t"]);
 }
 

@@ -1,6 +1,8 @@
 //! The upstream compares `citext` by the cases of its database's default collation, and Weir by Unicode's simple ones.
 
-use super::{ASK_FOR_C, ENGLISH, queries};
+use weir_harness::Options;
+
+use super::{ASK_FOR_C, ENGLISH, RELEASE_0_3, queries};
 use crate::{Pair, small};
 
 const COMPARISONS: &str = include_str!("citext.sql");
@@ -71,4 +73,16 @@ fn a_unique_index_keeps_both_rows_and_holds_up_the_cutover() {
     pair.assert_same(&["users"]);
     pair.there("DELETE FROM users WHERE id = 5");
     assert!(pair.refused("DROP SUBSCRIPTION site", "55000").contains("by_mail"));
+}
+
+#[test]
+fn a_row_that_release_0_3_has_replaced_is_not_left_missing() {
+    let mut pair = Pair::in_locale(Options { binary: RELEASE_0_3.clone(), ..small() }, ASCII);
+    pair.there("CREATE TABLE t (k citext PRIMARY KEY); INSERT INTO t VALUES ('éA'); CREATE TABLE fine (k citext PRIMARY KEY); ALTER PUBLICATION site ADD TABLE t, fine");
+    pair.follow_site("");
+    pair.there("INSERT INTO t VALUES ('Éa'); INSERT INTO fine VALUES ('Éa')");
+    assert_eq!(pair.here("TABLE t"), "Éa");
+    pair.upgrade_from_0_3();
+    pair.await_state("t", "stopped");
+    pair.assert_same(&["fine", "users"]);
 }
