@@ -6,6 +6,13 @@ use crate::describe::members;
 
 const DEFAULT: &str = " #[serde(default)]";
 const DEFAULT_UNWRITTEN: &str = r#" #[serde(default, skip_serializing_if = "Option::is_none")]"#;
+const UNWRITTEN: &str = r#" #[serde(skip_serializing_if = "Option::is_none")]"#;
+const DEFAULT_LEFT_OUT: &str = r#" #[serde(default, skip_serializing_if = "is_default")]"#;
+
+/// How `field` is read. It makes no difference whether a value is left out that a reader would assume.
+fn as_read(field: &str) -> String {
+    field.replace(DEFAULT_LEFT_OUT, DEFAULT).replace(UNWRITTEN, "")
+}
 
 /// Whether the `recorded` struct and its namesake among `types` can each read what the other writes.
 pub fn is_kept(recorded: &str, types: &BTreeSet<String>) -> bool {
@@ -15,6 +22,7 @@ pub fn is_kept(recorded: &str, types: &BTreeSet<String>) -> bool {
     let was = members(recorded);
     // A field that could always be read may begin to be written.
     let is_same = |old: &str, new: &str| {
+        let (old, new) = (as_read(old), as_read(new));
         old == new || old.replace(" #[serde(default, skip_serializing)]", DEFAULT) == new
     };
     was.iter().all(|old| old.contains(": ") && now.iter().any(|new| is_same(old, new)))
@@ -26,6 +34,7 @@ fn fields_of<'a>(name: &str, types: &'a BTreeSet<String>) -> Option<Vec<&'a str>
 }
 
 fn has_default(field: &str, types: &BTreeSet<String>) -> bool {
+    let field = as_read(field);
     let Some((_, ty)) = field.split_once(": ") else { return false };
     match ty.split_at(ty.find(" #[").unwrap_or(ty.len())) {
         (ty, "") => ty.starts_with("Option<"),
@@ -55,6 +64,8 @@ fn a_field_keeps_its_name_and_type_and_a_new_one_has_a_default() {
         assert!(!keeps(&format!("{x}, y: u8{DEFAULT}")), "{x}");
     }
     assert!(!keeps("x: u8, y: u8"));
+    assert!(keeps(&format!("x: u8, y: u8{DEFAULT_LEFT_OUT}")));
+    assert!(!keeps(&format!("x: u8{DEFAULT_LEFT_OUT}, y: u8{DEFAULT}")));
     assert!(!is_kept("A (u8, bool)", &["A (bool, u8)".into()].into()));
     let strict = "A #[serde(deny_unknown_fields)]";
     assert!(!is_kept(&format!("{strict} ()"), &[format!("{strict} (z: Option<u8>)")].into()));

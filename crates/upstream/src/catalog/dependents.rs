@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use weir_plan::{Followed, SequenceState};
 use weir_types::{Error, Result};
 
-use super::{Shape, about_locales, documents, fill, qualified, quoted};
+use super::{Shape, about_locales, documents, fill, is_default, qualified, quoted};
 use crate::altered;
 use crate::wire::Connection;
 
@@ -28,13 +28,13 @@ pub struct Dependents {
     #[serde(default)]
     pub positions: Vec<(UpstreamSequence, SequenceState)>,
     /// Whether the subscription had all of the upstream's commits when those were read.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub has_last_commits: bool,
     /// The numbers of the columns that have had any of its [other letters](crate::letters).
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub lettered: BTreeSet<i16>,
     /// The letters that all its rows have been searched for.
-    #[serde(default, skip_serializing_if = "String::is_empty")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub letters_sought: String,
     /// Why its rows could not be compared, as [`weir_cluster::Verification`] reads it.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -32,6 +32,11 @@ pub const IS_AWAITED: &str = r#"EXISTS (
     WHERE lower(coalesce(replace(name[1], '""', '"'), name[2])) IN ('*', lower(current_setting('application_name'))))"#;
 const OLDEST_VERSION: u32 = 150_000;
 
+/// Whether a field of JSON can be left out.
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
 /// `text` as a constant of SQL.
 pub fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))

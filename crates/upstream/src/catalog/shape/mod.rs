@@ -16,7 +16,7 @@ use weir_types::{Error, Result, Type};
 
 use super::{
     UNCONVERTIBLE, about_locales, about_publications, check_publications, documents_of_all_tables,
-    fill, qualified,
+    fill, is_default, qualified,
 };
 use crate::wire::Connection;
 use crate::{letters, unfit};
@@ -99,10 +99,6 @@ pub struct Locale {
     /// Whether its cases and classes of characters are those of `C` or of `C.UTF-8`, and whether they are the former.
     pub has_known_cases: bool,
     pub has_ascii_cases: bool,
-}
-
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
-    *value == T::default()
 }
 
 /// A published column. One of a domain has the type beneath that. Every node keeps these, so what is usual is left out.
