@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use weir_fuzzer::history::{self, Level, Tester};
-use weir_fuzzer::{Pair, Tally, choices, play};
+use weir_fuzzer::{Pair, Tally, choices, play, ways};
 
 fn agrees(view_memory: &str, seeds: Range<u64>) {
     let mut pair = Pair::start(Path::new(env!("CARGO_BIN_EXE_weir")), view_memory).unwrap();
@@ -103,6 +103,27 @@ fn random_histories_at_read_committed_agree_with_postgres() {
 #[test]
 fn random_histories_at_read_committed_agree_with_postgres_while_keys_are_evicted() {
     keeps_its_promises_at(Level::ReadCommitted, "4KiB", 24..30, &[]);
+}
+
+fn no_way_of_sending_shows(server: &ways::Server) {
+    let mut tally = ways::Tally::default();
+    for (seed, level) in (0..4).zip([Level::Serializable, Level::ReadCommitted].into_iter().cycle())
+    {
+        tally.add(server.play(seed, level).unwrap());
+    }
+    assert!(tally.failures.is_empty(), "{}", tally.failures.join("\n"));
+    assert!(tally.committed.len() == 9 && tally.committed.values().all(|&it| it >= 5), "{tally}");
+}
+
+#[test]
+fn rival_transactions_keep_the_rules_however_they_are_sent() {
+    let weir = Path::new(env!("CARGO_BIN_EXE_weir"));
+    no_way_of_sending_shows(&ways::Server::weir(weir, "16MiB").unwrap());
+}
+
+#[test]
+fn those_rules_hold_in_postgres() {
+    no_way_of_sending_shows(&ways::Server::Postgres(weir_harness::Postgres::start().unwrap()));
 }
 
 fn replay(script: &str) -> history::Tally {

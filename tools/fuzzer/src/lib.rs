@@ -1,7 +1,8 @@
 //! A differential fuzzer: random schemas, views, keys and writes, put to a real Weir cluster and to
 //! a real PostgreSQL, in which each materialized view is a plain one.
 //!
-//! There are five tests. That of [`history`] has many connections, and changes the schema under them.
+//! There are six tests. That of [`history`] has many connections, and changes the schema under them.
+//! That of [`ways`] sends rival transactions in every way that a driver can.
 //! That of [`choices`] asks what has several right answers, that of [`growth`] how the work of joins grows with the rows,
 //! and that of [`cost`] how many rows a statement reads.
 //! The rest of this crate is the test of views, which has one writer and tries the whole language.
@@ -36,6 +37,7 @@ mod shrink;
 mod tally;
 mod types;
 mod view;
+pub mod ways;
 
 pub use crate::dice::Dice;
 pub use crate::pair::Pair;

@@ -2,6 +2,8 @@
 //!
 //! The `postgres` crate will not do: it loses its place in the protocol when a `COPY` is refused at its start.
 
+mod piecemeal;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -15,6 +17,7 @@ use postgres_protocol::IsNull;
 use postgres_protocol::message::backend::{DataRowBody, ErrorResponseBody, Message};
 use postgres_protocol::message::frontend;
 
+pub use self::piecemeal::Ending;
 use super::reply::Reply;
 use super::script::{BATCH, Kind, Manner};
 use crate::pair::Row;

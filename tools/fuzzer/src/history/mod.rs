@@ -39,13 +39,13 @@
 
 mod audit;
 mod catalog;
-mod connection;
+pub(crate) mod connection;
 mod generate;
 mod oracle;
 mod player;
 mod record;
 mod refusals;
-mod reply;
+pub(crate) mod reply;
 mod script;
 mod search;
 mod session;

@@ -23,14 +23,11 @@ pub fn run(flags: &Flags) -> Result<bool> {
         tester.audit_odds = flags.audit_odds.get();
         loop {
             let number = begun.fetch_add(1, Ordering::Relaxed);
-            if number >= flags.histories
-                || started.elapsed().as_secs_f64() >= flags.minutes * 60.0
-                || total().failures.len() >= flags.max_differences
-            {
+            if number >= flags.histories || !flags.goes_on(started, total().failures.len()) {
                 return Ok(());
             }
             let seed = flags.seed + number;
-            let level = flags.level[seed as usize % flags.level.len()];
+            let level = flags.level_of(seed);
             let tally = tester.play(seed, level).with_context(|| format!("seed {seed}"))?;
             report(flags, &mut tester, &tally, view_memory)?;
             let mut total = total();

@@ -1,16 +1,18 @@
-//! Runs the tests of histories, of views, of choices, of growth and of cost, and fails if Weir ever differs from PostgreSQL.
+//! Runs the tests of histories, of ways to send a transaction, of views, of choices, of growth and of cost, and fails if Weir ever differs from PostgreSQL.
 
 mod choices;
 mod cost;
 mod growth;
 mod histories;
 mod views;
+mod ways;
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
@@ -22,13 +24,13 @@ use weir_fuzzer::history::Level;
 struct Flags {
     /// Run only this test. Those of growth and of cost, which still find slow plans, run only if they are named.
     test: Option<Test>,
-    /// Start no history after this many minutes.
+    /// Start no history, and no round of ways, after this many minutes of that test.
     #[arg(long, default_value_t = 10.0)]
     minutes: f64,
     /// Stop after this many histories, if that comes first.
     #[arg(long, default_value_t = u64::MAX, hide_default_value = true)]
     histories: u64,
-    /// The level of isolation of each history, in turn by its seed.
+    /// The level of isolation of each history or round of ways, in turn by its seed.
     #[arg(long, value_delimiter = ',', default_value = "serializable,read-committed")]
     level: Vec<Level>,
     /// Stop once this many views have been compared.
@@ -79,6 +81,7 @@ struct Flags {
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Test {
     Histories,
+    Ways,
     Views,
     Choices,
     Growth,
@@ -86,6 +89,15 @@ enum Test {
 }
 
 impl Flags {
+    /// Whether a test that was `started` then, and has had so many `failures`, is to go on.
+    fn goes_on(&self, started: Instant, failures: usize) -> bool {
+        started.elapsed().as_secs_f64() < self.minutes * 60.0 && failures < self.max_differences
+    }
+
+    fn level_of(&self, seed: u64) -> Level {
+        self.level[seed as usize % self.level.len()]
+    }
+
     /// Plays so many `rounds`, prints the script of each failure, and says how many those were.
     fn play_rounds(
         &self,
@@ -125,11 +137,12 @@ fn main() -> Result<ExitCode> {
         None => {
             let skips = |test| flags.test.is_some_and(|only| only != test);
             let histories = skips(Test::Histories) || histories::run(&flags)?;
+            let ways = skips(Test::Ways) || ways::run(&flags)?;
             let views = skips(Test::Views) || views::run(&flags)?;
             let choices = skips(Test::Choices) || choices::run(&flags)?;
             let growth = flags.test != Some(Test::Growth) || growth::run(&flags)?;
             let cost = flags.test != Some(Test::Cost) || cost::run(&flags)?;
-            histories && views && choices && growth && cost
+            histories && ways && views && choices && growth && cost
         }
     };
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
