@@ -42,6 +42,7 @@ mod temporary;
 mod time;
 mod transaction;
 mod upstream;
+mod upstream_schema;
 mod view_reads;
 mod worker;
 mod write;

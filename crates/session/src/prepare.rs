@@ -172,6 +172,11 @@ impl Session {
                     Box::pin(self.worker.upstreams().await_new_names()).await;
                 }
                 Err(error) => {
+                    let text = source.parsed.text();
+                    let has_waited = Box::pin(self.await_schemas_in(text)).await?.is_some();
+                    if has_waited && self.pinned_catalog().is_none() {
+                        continue;
+                    }
                     self.start_clock();
                     Box::pin(self.follow_schema_after(error)).await?;
                 }
@@ -243,6 +248,13 @@ impl Session {
         if !is_current && has_types && statement.last_binding().needs.names_a_relation() {
             self.start_clock();
             Box::pin(self.catch_up_for(&statement)).await?;
+            statement = self.bind(source).await?;
+        }
+        let binding = statement.last_binding();
+        if has_types
+            && binding.followed.is_some()
+            && Box::pin(self.await_schemas_of(&binding)).await
+        {
             statement = self.bind(source).await?;
         }
         let latest = self.worker.stream().head().state.catalog.version();

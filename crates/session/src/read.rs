@@ -244,10 +244,11 @@ impl Session {
             true => Proof { position: self.worker.stream().latest().await?, is_latest: true },
             false => self.prove(may_choose && self.is_strict(&statement.last_binding())).await?,
         };
-        let (mut replans, mut upstream) = (0, None);
+        let (mut replans, mut upstream, mut schema) = (0, None, Position(0));
         // Each turn but the last follows a change of the catalog, or a wait for an upstream.
         loop {
-            let floor = self.floor_for(proof.position).max(upstream.unwrap_or_default());
+            let floor =
+                self.floor_for(proof.position).max(upstream.unwrap_or_default()).max(schema);
             let step = self.worker.reach(floor).await?;
             let catalog = &step.state.catalog;
             // Only an ordinary transaction can go on in a catalog that is no longer the latest.
@@ -257,7 +258,14 @@ impl Session {
             }
             self.renew_batch(floor, &step);
             let is_alone = self.is_alone(company);
-            let binding = self.rebind(statement, catalog).await?.form(is_alone).clone();
+            let binding = match self.rebind(statement, catalog).await {
+                Ok(binding) => binding.form(is_alone).clone(),
+                Err(error) => {
+                    let later = Box::pin(self.await_schemas_in(statement.text())).await?;
+                    schema = later.ok_or(error)?;
+                    continue;
+                }
+            };
             self.check_only_reads(&binding)?;
             // Its names may have come to mean other relations.
             if may_choose && !proof.is_latest && self.is_strict(&binding) {

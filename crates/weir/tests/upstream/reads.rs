@@ -62,6 +62,19 @@ fn strict_reads_have_all_that_the_upstream_has_committed() {
 }
 
 #[test]
+fn a_strict_read_is_bound_by_the_schema_that_the_upstream_had_when_it_was_sent() {
+    let mut pair = Pair::following(small(), COUNTER);
+    // The upstream does not even flush such a commit, so only a barrier brings it soon.
+    pair.there("SET synchronous_commit = off");
+    for _ in 0..3 {
+        pair.there("ALTER TABLE counter ALTER n TYPE text");
+        pair.await_answer("SELECT pg_typeof(n) FROM counter", "text");
+        pair.there("ALTER TABLE counter ALTER n TYPE int USING n::int");
+        assert_eq!(pair.here("SELECT sum(n) FROM counter"), "0");
+    }
+}
+
+#[test]
 fn a_read_that_arrives_while_an_earlier_statement_runs_has_a_barrier_of_its_own() {
     let mut pair = Pair::following(small(), COUNTER);
     let mut reader = Client::connect(pair.cluster.workers[0].sql());

@@ -100,6 +100,12 @@ pub fn send(
         Way::Script,
     ]);
     let is_block = way == Way::Steps || dice.one_in(3);
+    // A session that has just had an answer can be given the same again, though it has been outdated meanwhile.
+    if let Statement { sql, role: Role::Read { is_of_view: true, .. } } = &transaction.statements[0]
+    {
+        connection.send_piece([&sql[..]], Ending::Sync)?;
+        while connection.next_reply()?.is_ok() {}
+    }
     if is_block {
         let [begin, commit] =
             ["BEGIN", "COMMIT"].map(|sql| Statement { sql: sql.into(), role: Role::Other });
