@@ -157,7 +157,8 @@ impl Session {
         let mut may_lack_news = self.pinned_catalog().is_none();
         let binding = loop {
             self.note_start_of_binding();
-            match self.bind_source(source, &self.catalog()).await {
+            let catalog = self.catalog();
+            match self.bind_source(source, &catalog).await {
                 // Its client may be told its columns, which must then stay as they are.
                 Ok(binding) if self.is_secured_when_bound(&binding) => {
                     self.start_clock();
@@ -172,9 +173,9 @@ impl Session {
                     Box::pin(self.worker.upstreams().await_new_names()).await;
                 }
                 Err(error) => {
-                    let text = source.parsed.text();
-                    let has_waited = Box::pin(self.await_schemas_in(text)).await?.is_some();
-                    if has_waited && self.pinned_catalog().is_none() {
+                    let later =
+                        Box::pin(self.await_schemas_in(source.parsed.text(), &catalog)).await?;
+                    if later.is_some() && self.pinned_catalog().is_none() {
                         continue;
                     }
                     self.start_clock();
@@ -250,8 +251,8 @@ impl Session {
             Box::pin(self.catch_up_for(&statement)).await?;
             statement = self.bind(source).await?;
         }
-        let binding = statement.last_binding();
-        if has_types
+        if let LastBinding::Whole(binding) = statement.last_binding()
+            && has_types
             && binding.followed.is_some()
             && Box::pin(self.await_schemas_of(&binding)).await
         {

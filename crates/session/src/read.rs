@@ -261,7 +261,7 @@ impl Session {
             let binding = match self.rebind(statement, catalog).await {
                 Ok(binding) => binding.form(is_alone).clone(),
                 Err(error) => {
-                    let later = Box::pin(self.await_schemas_in(statement.text())).await?;
+                    let later = Box::pin(self.await_schemas_in(statement.text(), catalog)).await?;
                     schema = later.ok_or(error)?;
                     continue;
                 }

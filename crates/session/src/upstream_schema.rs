@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use tokio::time::timeout;
-use weir_plan::SubscriptionId;
+use weir_plan::{Catalog, LockMode, ObjectId};
 use weir_txn::followed::FollowedTables;
-use weir_txn::statement::Outline;
+use weir_txn::statement::Binding;
 use weir_types::{Position, Result};
 use weir_upstream::Freshness;
 
@@ -17,58 +17,75 @@ use crate::Session;
 /// A description waits no longer than this. If it turns out to be old, its client is told to prepare the statement again.
 const DESCRIPTION_PATIENCE: Duration = Duration::from_secs(1);
 
+/// Whether `text`, which is in lower case, has `name` as a word.
+fn mentions(text: &str, name: &str) -> bool {
+    let (name, is_of_word) = (name.to_lowercase(), |c: char| c.is_alphanumeric() || c == '_');
+    text.match_indices(&name).any(|(at, _)| {
+        !text[..at].ends_with(is_of_word) && !text[at + name.len()..].starts_with(is_of_word)
+    })
+}
+
 impl Session {
-    /// Waits for the upstreams of the tables that `text` mentions, after it has failed to bind. Gives a position that has their
-    /// schemas, unless there was nothing to wait for. Fails as a read of those tables would.
-    pub(crate) async fn await_schemas_in(&mut self, text: &str) -> Result<Option<Position>> {
+    /// Waits for the followed tables that `text` mentions, after it has failed to bind to `catalog`. Gives a position that has
+    /// their schemas, if its catalog is another. Fails as a read of those tables would.
+    pub(crate) async fn await_schemas_in(
+        &mut self,
+        text: &str,
+        catalog: &Catalog,
+    ) -> Result<Option<Position>> {
         let state = self.worker.stream().head().state.clone();
-        let is_mentioned = |id| {
-            let text = text.to_lowercase();
-            state
-                .catalog
-                .followed_by(id)
-                .any(|(table, _)| text.contains(&table.name.to_lowercase()))
-        };
         let own = state
             .subscriptions
             .iter()
             .filter(|(_, it)| it.definition.database == self.path().database);
-        let ids = Vec::from_iter(own.map(|(id, _)| id).filter(|&id| is_mentioned(id)));
-        self.await_barriers(ids).await
+        let text = text.to_lowercase();
+        let mentioned = own
+            .flat_map(|(id, _)| catalog.followed_by(id))
+            .filter(|(table, _)| mentions(&text, &table.name))
+            .map(|(table, _)| (ObjectId::Table(table.id), LockMode::AccessShare))
+            .collect();
+        let Some(tables) = FollowedTables::of(&mentioned, catalog) else { return Ok(None) };
+        self.await_schemas(&tables, catalog).await
     }
 
-    /// Waits a moment for the upstreams of a statement that is about to be described. Says whether it should be bound again.
-    pub(crate) async fn await_schemas_of(&mut self, binding: &Outline) -> bool {
-        let Some(tables) = binding.followed.as_ref().filter(|_| !binding.reads_materialized_view)
-        else {
+    /// Waits a moment for those of a statement that is about to be described. Says whether it should be bound again.
+    pub(crate) async fn await_schemas_of(&mut self, binding: &Binding) -> bool {
+        let head = self.worker.stream().head().outline();
+        let is_live = |id| head.state.subscriptions.get(id).is_some_and(|it| !it.is_failing);
+        let tables = binding.followed.as_ref().filter(|tables| tables.subscriptions().all(is_live));
+        let Some(tables) = tables.filter(|_| !binding.reads_materialized_view) else {
             return false;
         };
-        let state = self.worker.stream().head().state.clone();
-        let is_live = |&id: &_| state.subscriptions.get(id).is_some_and(|it| !it.is_failing);
-        let barriers = self.await_barriers(tables.subscriptions().filter(is_live).collect());
-        matches!(timeout(DESCRIPTION_PATIENCE, barriers).await, Ok(Ok(Some(_))))
+        let schemas = self.await_schemas(tables, &binding.catalog);
+        matches!(timeout(DESCRIPTION_PATIENCE, schemas).await, Ok(Ok(Some(_))))
     }
 
-    async fn await_barriers(&mut self, ids: Vec<SubscriptionId>) -> Result<Option<Position>> {
+    async fn await_schemas(
+        &mut self,
+        tables: &FollowedTables,
+        known: &Catalog,
+    ) -> Result<Option<Position>> {
         if !self.are_tables_strict()
             || self.settings.current.after_lsn.is_some()
             || self.past().is_some()
         {
             return Ok(None);
         }
-        let (guard, none, mut floor) = (self.fresh_guard(), FollowedTables::default(), None);
-        for id in ids {
-            if self.barrier(id).is_none() {
-                let barrier = self.worker.upstreams().await_readable(
-                    (&none, id),
-                    Position(0),
-                    Freshness::Latest,
-                );
-                let position = guard.run(barrier).await?;
-                self.proofs.add_barrier(id, position);
-                floor = floor.max(Some(position));
+        let (guard, mut floor) = (self.fresh_guard(), Position(0));
+        for id in Vec::from_iter(tables.subscriptions()) {
+            let (least, freshness) = match self.barrier(id) {
+                Some(barrier) => (floor.max(barrier), Freshness::Proved),
+                None => (floor, Freshness::Latest),
+            };
+            // A table that is being copied again has its old columns until it is readable.
+            floor = guard
+                .run(self.worker.upstreams().await_readable((tables, id), least, freshness))
+                .await?;
+            if freshness == Freshness::Latest {
+                self.proofs.add_barrier(id, floor);
             }
         }
-        Ok(floor)
+        let head = self.worker.stream().head();
+        Ok((head.state.catalog.version() != known.version()).then_some(head.position))
     }
 }

@@ -113,6 +113,16 @@ fn a_connection_that_fetches_a_view_before_it_reads_a_table_lags_at_most_once() 
 }
 
 #[test]
+fn skip_locked_after_a_view_finds_a_row_that_was_acknowledged() {
+    let mut bank = Bank::open();
+    for _ in 0..5 {
+        let take = bank.vote() + " FOR UPDATE SKIP LOCKED";
+        let reply = bank.client.exchange(&pipeline(&[SUMMARY, &take]), 1);
+        assert!(reply.contains("(found)"), "{reply}");
+    }
+}
+
+#[test]
 fn the_next_holder_of_an_advisory_lock_reads_what_the_last_one_wrote() {
     let (mut bank, mut balance) = (Bank::open(), 0);
     for level in LEVELS {

@@ -40,7 +40,7 @@ pub fn schema(is_weir: bool) -> Vec<String> {
         ),
         format!(
             "CREATE {view} AS SELECT book, count(account) AS events, max(id) AS last,
-               percentile_disc(0.5) WITHIN GROUP (ORDER BY id) FROM bank.events GROUP BY book"
+               percentile_disc(0.5) WITHIN GROUP (ORDER BY id) AS median FROM bank.events GROUP BY book"
         ),
     ]
 }
@@ -87,7 +87,7 @@ pub struct Transaction {
 
 fn read(account: usize, is_of_view: bool) -> Statement {
     let sql = match is_of_view {
-        true => format!("SELECT events, last FROM bank.books WHERE book = {account}"),
+        true => format!("SELECT events, last, median FROM bank.books WHERE book = {account}"),
         false => format!("SELECT count(*), max(id) FROM bank.events WHERE account = {account}"),
     };
     Statement { sql, role: Role::Read { account, is_of_view } }
