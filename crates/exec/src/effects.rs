@@ -362,9 +362,12 @@ impl Scope {
 }
 
 /// How often `exprs` may draw, for one row, from each sequence that is older than the transaction. Draws that depend on
-/// a condition count only if it is to give the `most`.
+/// a condition count only if it is to give the `most`. So do those of a row that may wait for a lock, which must come first.
 pub(crate) fn draws_of(exprs: &[Expr], scope: &Scope, most: bool) -> BTreeMap<SequenceId, usize> {
     let mut wanted = BTreeMap::new();
+    if !most && exprs.iter().any(|expr| expr.calls_locks() || expr.runs_subplan()) {
+        return wanted;
+    }
     let mut unvisited =
         Vec::from_iter(exprs.iter().filter(|e| !matches!(e, Expr::Column(_) | Expr::Literal(_))));
     while let Some(expr) = unvisited.pop() {

@@ -264,6 +264,13 @@ impl Expr {
         self.contains(&|expr| matches!(expr, Self::NextValue(_)) || expr.as_subplan().is_some())
     }
 
+    /// Whether it takes or frees an advisory lock.
+    pub fn calls_locks(&self) -> bool {
+        self.contains(&|expr| {
+            matches!(expr, Self::Call(function, _) if function.is_volatile() && function.name().contains("advisory"))
+        })
+    }
+
     /// Whether evaluating it may do more than give a value: draw from a sequence, or take or free a lock.
     pub fn has_effect(&self) -> bool {
         self.contains(&|expr| match expr {

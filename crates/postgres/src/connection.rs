@@ -40,6 +40,8 @@ pub(crate) struct Connection {
     skipping: bool,
     /// Whether the session is to end, now that its last batch has been answered.
     is_ending: bool,
+    /// Whether no message has been taken since it last said that it was ready.
+    is_ready: bool,
     /// Whether `pg_stat_activity` shows it as idle.
     pub is_idle: bool,
     /// How many reads were ahead when the input was last searched for more.
@@ -75,6 +77,7 @@ impl Connection {
             written_ahead: VecDeque::new(),
             skipping: false,
             is_ending: false,
+            is_ready: false,
             is_idle: true,
             last_ahead: 0,
             last_read: 0,
@@ -119,7 +122,7 @@ impl Connection {
         if let Purpose::Cancel { pid, secret } =
             purpose.ok_or_else(|| violation("startup timed out"))??
         {
-            worker.sessions().cancel(pid, secret);
+            worker.cancel(pid, secret).await;
             return Ok(None);
         }
         let footprint = worker.session_budget().charge(CONNECTION_BYTES).map_err(|_| no_room())?;
@@ -176,6 +179,7 @@ impl Connection {
                 self.await_input(is_clear).await?;
                 continue;
             };
+            self.is_ready = false;
             let result = match Message::decode(&frame) {
                 Ok(Message::Terminate) => return Ok(()),
                 _ if self.session.interrupt().end_if_abandoned() => return Ok(()),
@@ -219,7 +223,8 @@ impl Connection {
             return Box::pin(self.await_input_or_delivery()).await;
         }
         let header = Header::of(&self.wire.input);
-        let received = match self.session.idle_limit() {
+        // As in PostgreSQL, a client may take its time in the middle of a batch, such as over the parts of a result.
+        let received = match self.session.idle_limit().filter(|_| self.is_ready) {
             None => self.receive().await,
             Some(limit) => Box::pin(self.receive_within(limit)).await?,
         };
@@ -327,7 +332,7 @@ impl Connection {
     }
 
     pub(crate) fn ready(&mut self) {
-        self.skipping = false;
+        (self.skipping, self.is_ready) = (false, true);
         self.session.end_batch();
         self.transcript.clear();
         self.send_notices();

@@ -67,6 +67,16 @@ impl Session {
             None => (arguments.clone(), Vec::new()),
         };
         let (query, together) = (self.bind_part(&first, statement).await?, count - later.len());
+        if self.has_shortcuts() {
+            self.leave_shortcuts(&query).await?;
+        }
+        // The locks that the arguments take must outlast the calls.
+        let effects = query.last_binding().effects;
+        if effects.calls_locks || effects.locks_rows {
+            self.promote_batch();
+            self.open_implicit();
+        }
+        self.note_draws(effects);
         // This is bound to today's schema, and from here on cannot change its columns without failing.
         let found = query.columns().expect("it is a query");
         let others = found.len() - together * arity - usize::from(has_offset);

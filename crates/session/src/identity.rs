@@ -115,10 +115,9 @@ impl Session {
         Ok(())
     }
 
-    /// How long the client may now keep the session waiting.
+    /// How long the client may keep the session waiting for its next batch.
     pub fn idle_limit(&self) -> Option<Duration> {
-        let is_open = self.transaction.is_some() || self.batch.is_some();
-        self.settings.current.idle_in_transaction_timeout.filter(|_| is_open)
+        self.settings.current.idle_in_transaction_timeout.filter(|_| self.in_block())
     }
 
     /// Takes the values out of an error about a table that the role may not read. A foreign key's

@@ -26,6 +26,9 @@ const SHORT_TEXT_BYTES: usize = 16 << 10;
 const BYTE_FUEL: u64 = 256;
 /// How many statements a session may keep prepared.
 const MAX_STATEMENTS: usize = 1 << 14;
+/// It may keep so many that end a transaction without room for them, each with a name and a text of at most this size.
+const FREE_ENDS: usize = 4;
+const FREE_END_BYTES: usize = 256;
 /// The protocol counts them in 16 bits.
 const MAX_PARAMS: usize = u16::MAX as usize;
 /// How long a long one waits for room to be kept, and how often it looks.
@@ -375,6 +378,7 @@ impl Session {
         loop {
             match statement.charge(self.worker.session_budget(), name) {
                 Err(_) if Instant::now() < deadline => {}
+                Err(_) if self.may_keep_for_free(statement, name) => return Ok(()),
                 charged => return charged,
             }
             let pause = async {
@@ -383,6 +387,20 @@ impl Session {
             };
             Box::pin(guard.get_or_insert_with(|| self.fresh_guard()).run(pause)).await?;
         }
+    }
+
+    /// Some drivers prepare `COMMIT` and `ROLLBACK` under names, and could otherwise not end their transactions.
+    fn may_keep_for_free(&self, statement: &Prepared, name: &str) -> bool {
+        let is_end = |it: &Prepared| {
+            matches!(
+                it.binding.lock().statement,
+                Statement::Commit { .. } | Statement::Rollback { .. }
+            )
+        };
+        is_end(statement)
+            && statement.text().len() + name.len() <= FREE_END_BYTES
+            && self.statements.values().filter(|it| is_end(it) && it.uncounted_bytes() > 0).count()
+                < FREE_ENDS
     }
 
     /// The statement that [`prepare`](Self::prepare) would make, if that takes no work.

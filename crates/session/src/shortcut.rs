@@ -2,7 +2,7 @@
 //! take no locks before its commit. This decides, by the [effects](weir_sql::Effects) of each statement, which of those
 //! it must give up first.
 
-use weir_sql::{Effects, Statement};
+use weir_sql::{Effect, Effects, Statement};
 use weir_txn::statement::{LastBinding, Outline, Prepared};
 use weir_types::Result;
 
@@ -32,11 +32,10 @@ fn shows_locks(binding: &Outline) -> bool {
         // They would wait by other limits.
         Statement::Set { name, .. } | Statement::Reset(Some(name)) => name.ends_with("_timeout"),
         Statement::Reset(None) => true,
+        // The query of its arguments is judged when it has been bound.
+        Statement::Perform { effect, .. } => !matches!(effect, Effect::Sleep | Effect::Notify),
         // Their queries are bound only when they run.
-        Statement::Perform { .. }
-        | Statement::Declare { .. }
-        | Statement::Fetch { .. }
-        | Statement::Explain(..) => true,
+        Statement::Declare { .. } | Statement::Fetch { .. } | Statement::Explain(..) => true,
         // `statement_timestamp()` is read like a setting.
         _ => binding.effects.any() || binding.reads_settings(),
     }

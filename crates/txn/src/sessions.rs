@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::WorkerId;
+use weir_format::Version;
 use weir_net::Request;
 use weir_plan::{Role, RoleId};
 use weir_types::{Error, Result, SqlState};
@@ -95,14 +96,24 @@ impl Request for Signal {
     type Reply = Signalled;
 }
 
+/// A driver's request to cancel a statement, which a load balancer has given to another worker than its session's.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct CancelRequest {
+    pid: i32,
+    secret: i32,
+}
+
+impl Request for CancelRequest {
+    const METHOD: &'static str = "worker.cancel";
+    type Reply = ();
+}
+
 impl Sessions {
-    /// Cancels the statement of the session with this pid and secret, if there is one.
-    pub fn cancel(&self, pid: i32, secret: i32) {
-        if let Some((guard, _)) =
-            self.0.table.lock().open.get(&pid).filter(|(_, own)| *own == secret)
-        {
-            guard.interrupt.cancel();
-        }
+    /// Cancels the statement of this worker's session with that pid and secret. Says whether there is one.
+    pub fn cancel(&self, CancelRequest { pid, secret }: CancelRequest) -> bool {
+        let table = self.0.table.lock();
+        let session = table.open.get(&pid).filter(|(_, own)| *own == secret);
+        session.inspect(|(guard, _)| guard.interrupt.cancel()).is_some()
     }
 
     /// What each is doing. Their statements are cut short, so as to take at most `text_bytes` in all.
@@ -216,19 +227,36 @@ impl Gateway {
 
     /// Sends `signal` to the worker of its session.
     pub async fn signal(&self, signal: Signal) -> Signalled {
-        let (here, slot) = (self.deliver(signal), signal.pid / PIDS_PER_SLOT);
-        if here != Signalled::Nobody || signal.pid <= 0 {
+        let here = self.deliver(signal);
+        if here != Signalled::Nobody {
             return here;
         }
-        let placement = self.stream().head().state.placement.clone();
+        let replies = self.ask_worker_of(signal.pid, signal).await.into_iter();
+        replies.map(|reply| reply.unwrap_or(Signalled::Unreachable)).fold(here, Signalled::max)
+    }
+
+    /// Cancels the statement of the session with this pid and secret, on whichever worker it is.
+    pub async fn cancel(&self, pid: i32, secret: i32) {
+        let request = CancelRequest { pid, secret };
+        if !self.sessions().cancel(request) && self.stream().head().state.format >= Version(5) {
+            self.ask_worker_of(pid, request).await;
+        }
+    }
+
+    /// Sends `request` to each worker that may have the session `pid`. Gives their replies, or `None` for a silent one.
+    async fn ask_worker_of<R: Request + Copy>(
+        &self,
+        pid: i32,
+        request: R,
+    ) -> Vec<Option<R::Reply>> {
+        let (slot, placement) = (pid / PIDS_PER_SLOT, self.stream().head().state.placement.clone());
         let members = placement
             .workers
             .iter()
-            .filter(|(id, it)| id.slot() as i32 == slot || slot == 0 && it.up);
+            .filter(|(id, it)| pid > 0 && (id.slot() as i32 == slot || slot == 0 && it.up));
         let calls = members
-            .map(|(_, member)| self.endpoint().call(&member.address, signal, SIGNAL_TIMEOUT));
-        let replies = join_all(Vec::from_iter(calls)).await.into_iter();
-        replies.map(|reply| reply.unwrap_or(Signalled::Unreachable)).fold(here, Signalled::max)
+            .map(|(_, member)| self.endpoint().call(&member.address, request, SIGNAL_TIMEOUT));
+        join_all(Vec::from_iter(calls)).await.into_iter().map(Result::ok).collect()
     }
 
     /// Passes `signal` to a session of this worker.

@@ -48,6 +48,11 @@ pub async fn start(
     survey::serve(&gateway);
     let signalled = gateway.clone();
     gateway.endpoint().serve(move |signal| std::future::ready(signalled.deliver(signal)));
+    let sessions = gateway.sessions().clone();
+    gateway.endpoint().serve(move |request| {
+        sessions.cancel(request);
+        std::future::ready(())
+    });
     let upstreams =
         weir_upstream::Upstreams::start(&gateway, &migrations, weir_session::settings::canonical);
     Ok(Worker::new(gateway, migrations, upstreams))

@@ -25,16 +25,17 @@ fn an_update_is_not_redone_on_a_row_that_the_upkeep_of_a_ranking_has_read() -> R
          ON w.ticket = t.id AND w.person = t.assignee ORDER BY hours DESC, t.id LIMIT 10",
     )?;
     // A batch locks no rows. This one stops just before its commit.
-    other.batch_execute("SELECT pg_advisory_lock(1)")?;
+    other.batch_execute("CREATE TABLE gate (id int PRIMARY KEY)")?;
+    other.batch_execute("BEGIN; LOCK gate")?;
     let batch = "INSERT INTO work VALUES (2, 1, 20, 100);
-                 UPDATE tickets SET edits = edits + 1 WHERE id = 1; SELECT pg_advisory_xact_lock(1)";
+                 UPDATE tickets SET edits = edits + 1 WHERE id = 1; TABLE gate";
     let batch = thread::spawn(move || crate::code(one.batch_execute(batch)));
     wait_for("the batch to wait", || {
         ensure!(rows(&mut other, "SELECT count(*) FROM pg_locks WHERE NOT granted")? == "1");
         Ok(())
     })?;
     other.batch_execute("UPDATE tickets SET assignee = 20 WHERE id = 1")?;
-    other.batch_execute("SELECT pg_advisory_unlock(1); SET weir.consistency = strict")?;
+    other.batch_execute("COMMIT; SET weir.consistency = strict")?;
     assert_eq!(batch.join().unwrap(), "ok");
     assert_eq!(rows(&mut other, "SELECT * FROM busiest")?, "1,101");
     Ok(())

@@ -7,6 +7,7 @@ mod client;
 mod commits;
 mod crowding;
 mod differences;
+mod drivers;
 mod effects;
 mod guarantees;
 mod harm;

@@ -4,6 +4,7 @@ use anyhow::ensure;
 use weir_harness::{Cluster, wait_for};
 
 use crate::client::*;
+use crate::guarantees::crowd;
 
 const SUMMARY: &str = "SELECT * FROM summary WHERE story = 1";
 const BALANCE: &str = "SELECT balance FROM accounts WHERE id = 1";
@@ -175,6 +176,39 @@ fn values_that_are_taken_under_a_rows_lock_rise_with_its_holders() {
                 assert!(order.starts_with("(rival); (client)"), "{nth}, {hold}, {column}: {order}");
             }
         }
+    }
+}
+
+#[test]
+fn ids_that_are_reserved_under_a_lock_are_given_once() {
+    const RESERVE: &str = "setval('events_id_seq', nextval('events_id_seq') + 9)";
+    let bank = Bank::open();
+    for sql in [
+        format!("SELECT {RESERVE} FROM pg_advisory_xact_lock(1)"),
+        format!("SELECT pg_advisory_xact_lock(1), {RESERVE}"),
+        format!("SELECT {RESERVE} FROM (SELECT FROM accounts FOR UPDATE) locked"),
+        format!("{DEPOSIT}; SELECT {RESERVE}"),
+    ] {
+        let reserve = |client: &mut Client| Vec::from_iter((0..5).map(|_| client.ask(&sql)));
+        let last_id = |reply: &String| {
+            let row = reply.split(')').next().unwrap();
+            row.rsplit(['(', ' ']).next().unwrap().parse::<u32>().expect(reply)
+        };
+        let mut ends = Vec::from_iter(crowd(&bank.cluster, 4, reserve).iter().map(last_id));
+        ends.sort_unstable();
+        assert!(ends.windows(2).all(|pair| pair[1] - pair[0] >= 10), "{sql}: {ends:?}");
+    }
+}
+
+#[test]
+fn a_batch_waits_for_its_row_before_it_takes_an_advisory_lock() {
+    let mut bank = Bank::open();
+    for way in at_once(&[DEPOSIT, "SELECT pg_advisory_xact_lock(1)"]) {
+        bank.rival.must(&format!("BEGIN; {DEPOSIT}"));
+        bank.client.send(&way);
+        bank.see_a_wait();
+        bank.rival.must("SELECT pg_advisory_xact_lock(1); COMMIT");
+        assert!(!bank.client.receive(1).contains("ERROR"));
     }
 }
 
