@@ -29,6 +29,8 @@ A batch still begins without locks. It takes them before a statement that could 
 2. *Lock only the rows that were updated.* A pipeline of inserts would keep its speed, but a unique key or a foreign key's parent can be the lock too.
 3. *Lock all earlier writes.* Chosen.
 
+Batches that lock row by row can deadlock, and an independent test found one transfer in ten failing so. A victim whose client has seen nothing is now run again.
+
 **Costs,** counted in round trips to the leader and not timed:
 
 | | Before | After |

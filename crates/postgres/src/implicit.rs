@@ -343,10 +343,21 @@ impl Connection {
             && (has_ended || !self.transcript.has_suspended)
     }
 
+    /// Whether `error` says only that the batch has lost to a rival. So does a deadlock, if the client has seen nothing.
+    pub(crate) fn is_conflict(&self, error: &Error) -> bool {
+        error.code == SqlState::SERIALIZATION_FAILURE
+            || error.code == SqlState::DEADLOCK_DETECTED
+                && self.transcript.is_unsent(&self.wire)
+                && self.session.can_outlive_deadlock()
+    }
+
     /// If `error` is the conflict of an implicit transaction, brings a new one to the same point. If the batch
     /// `has_ended`, so have its portals. An error from here ends it, though only a part may have been run again.
     pub(crate) async fn start_over(&mut self, mut error: Error, has_ended: bool) -> Result<()> {
-        while error.code == SqlState::SERIALIZATION_FAILURE && self.can_repeat(has_ended) {
+        while self.is_conflict(&error) && self.can_repeat(has_ended) {
+            if error.code == SqlState::DEADLOCK_DETECTED {
+                self.session.leave_deadlock();
+            }
             self.transcript.repeats += 1;
             let Transcript { repeats, recording, steps, .. } = &mut self.transcript;
             let recording = recording.get_or_insert_with(|| self.session.record_batch());

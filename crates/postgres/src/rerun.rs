@@ -53,7 +53,7 @@ impl Connection {
             match result {
                 Ok(true) => {}
                 Ok(false) => return Ok(false),
-                Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => return Err(error),
+                Err(error) if self.is_conflict(&error) => return Err(error),
                 Err(error) if !is_sent && index >= self.transcript.lasting_after => {
                     self.revise(revision).await;
                     self.fail_at(self.transcript.steps[index].start).await;

@@ -140,6 +140,21 @@ impl Session {
         self.locks.is_unseen && self.in_batch() && self.can_run_again()
     }
 
+    /// Whether a batch that is the victim of a deadlock could be run again, and would first have freed all that others wait for.
+    pub fn can_outlive_deadlock(&self) -> bool {
+        self.in_implicit_transaction()
+            && self.locks.before_batch.is_empty()
+            && !self.has_changed_catalog()
+            && self.relation_locks.strong().is_empty()
+    }
+
+    /// Frees the locks that such a batch would otherwise keep for its next run.
+    pub fn leave_deadlock(&mut self) {
+        (self.locks.has_lost_in_queue, self.locks.is_behind_its_locks) = (false, false);
+        self.locks.contention.release();
+        self.relation_locks.release();
+    }
+
     /// Sees that nobody can tell the batch's locks from those that it would have in PostgreSQL by the `next` statement.
     pub(super) async fn lock_batch(&mut self, next: &Outline) -> Result<()> {
         self.promote_batch();

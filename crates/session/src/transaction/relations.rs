@@ -101,22 +101,18 @@ impl Session {
             || (open.explicit || open.is_rerun || self.whole_block.is_some()) && may_write()
     }
 
-    /// Locks the relations that a batch has read, whose client is about to see the rows. Fails with `40001` if a
-    /// migration has changed one meanwhile.
-    pub(super) async fn lock_relations_read(&mut self) -> Result<()> {
+    /// Locks the relations that a batch has read, if they are free, since its client is about to see the rows.
+    /// Fails with `40001` if a migration has changed one meanwhile.
+    pub(super) fn lock_relations_read(&mut self) -> Result<()> {
         if self.is_read_only() || self.is_restoring() || !self.catalog().may_write(self.role()) {
             return Ok(());
         }
         let data = self.transaction.as_ref().and_then(|open| open.data.as_ref());
         let of_data = data.filter(|data| !data.has_written()).map(Data::relations_read);
         let Some(read) = of_data.or_else(|| self.batch_relations()) else { return Ok(()) };
+        // It may be a lone read, which never waits for a migration.
         if !self.relation_locks.try_share(&read) {
-            // Views serve throughout a migration.
-            if self.view_reads().is_some_and(|it| !it.any_is_of_tables() && it.relations() == read)
-            {
-                return Ok(());
-            }
-            Box::pin(self.wait_to_share(&read)).await?;
+            return Ok(());
         }
         let known = self.batch.as_ref().map(|batch| batch.catalog()).or(self.snapshot_catalog());
         let (known, head) = (known.expect("it has read"), self.worker.stream().head());

@@ -351,7 +351,7 @@ impl Session {
         if self.proves_before_replies && self.lags() && self.are_tables_strict() {
             self.catch_up(Need::Freshness).await?;
         }
-        self.lock_relations_read().await?;
+        self.lock_relations_read()?;
         self.lock_for_moment(until).await?;
         self.release_unlocked().await;
         // Another run would let go of that, though its client has been told that it has it.

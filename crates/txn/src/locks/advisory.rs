@@ -28,6 +28,11 @@ use crate::interrupt::Guard;
 pub struct SessionLocks(HashMap<Lock, u64>);
 
 impl SessionLocks {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Whether `lock` is among them.
     pub fn has(&self, lock: &Lock) -> bool {
         self.0.contains_key(lock)

@@ -213,6 +213,31 @@ fn a_batch_waits_for_its_row_before_it_takes_an_advisory_lock() {
 }
 
 #[test]
+fn a_batch_that_locks_row_by_row_is_run_again_after_a_deadlock() {
+    let mut bank = Bank::open();
+    let transfer = |client: &mut Client| {
+        client.must("SET lock_timeout = '10min'");
+        let one = |nth: usize| {
+            let ids = if nth.is_multiple_of(3) { [1, 2] } else { [2, 1] };
+            let [a, b] =
+                ids.map(|id| format!("UPDATE accounts SET balance = balance + 1 WHERE id = {id}"));
+            client.exchange(&at_once(&[&a, &b])[nth % 4], 1)
+        };
+        Vec::from_iter((0..12).map(one))
+    };
+    let replies = crowd(&bank.cluster, 4, transfer);
+    assert!(replies.iter().all(|it| !it.contains("ERROR")), "{replies:?}");
+    assert!(bank.client.ask("SELECT balance FROM accounts").starts_with("(48); (48)"));
+}
+
+#[test]
+fn a_read_that_is_fetched_early_does_not_wait_for_a_migration() {
+    let mut bank = Bank::open();
+    bank.rival.must("BEGIN; LOCK accounts");
+    assert_eq!(bank.client.step(run(BALANCE)), "1; 2; (0); SELECT 1");
+}
+
+#[test]
 fn a_write_waits_by_the_timeout_of_its_own_statement() {
     const OTHER: &str = "UPDATE accounts SET balance = 0 WHERE id = 2";
     let mut bank = Bank::open();
