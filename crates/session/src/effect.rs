@@ -67,16 +67,7 @@ impl Session {
             None => (arguments.clone(), Vec::new()),
         };
         let (query, together) = (self.bind_part(&first, statement).await?, count - later.len());
-        if self.has_shortcuts() {
-            self.leave_shortcuts(&query).await?;
-        }
-        // The locks that the arguments take must outlast the calls.
-        let effects = query.last_binding().effects;
-        if effects.calls_locks || effects.locks_rows {
-            self.promote_batch();
-            self.open_implicit();
-        }
-        self.note_draws(effects);
+        self.make_ready_for(&query).await?;
         // This is bound to today's schema, and from here on cannot change its columns without failing.
         let found = query.columns().expect("it is a query");
         let others = found.len() - together * arity - usize::from(has_offset);
@@ -122,6 +113,21 @@ impl Session {
             *call = row.into();
         }
         Ok(Outcome::Rows(Rows::selected(calls.split_off(skipped.min(calls.len())))))
+    }
+
+    /// Does for the `query` of some calls' arguments what comes before a statement.
+    async fn make_ready_for(&mut self, query: &Prepared) -> Result<()> {
+        if self.has_shortcuts() {
+            self.leave_shortcuts(query).await?;
+        }
+        // The locks that it takes must outlast the calls.
+        let effects = query.last_binding().effects;
+        if effects.calls_locks || effects.locks_rows {
+            self.promote_batch();
+            self.open_implicit();
+        }
+        self.note_draws(effects);
+        Ok(())
     }
 
     /// The rows of `query`, and their memory. Those for a write must be as fresh as a `locking` read.

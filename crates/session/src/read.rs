@@ -261,8 +261,8 @@ impl Session {
             let binding = match self.rebind(statement, catalog).await {
                 Ok(binding) => binding.form(is_alone).clone(),
                 Err(error) => {
-                    let later = Box::pin(self.await_schemas_in(statement.text(), catalog)).await?;
-                    schema = later.ok_or(error)?;
+                    let later = self.await_schemas_in(statement.text(), catalog);
+                    schema = Box::pin(later).await?.ok_or(error)?;
                     continue;
                 }
             };

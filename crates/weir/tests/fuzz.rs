@@ -123,7 +123,8 @@ fn rival_transactions_keep_the_rules_however_they_are_sent() {
 
 #[test]
 fn those_rules_hold_in_postgres() {
-    no_way_of_sending_shows(&ways::Server::Postgres(weir_harness::Postgres::start().unwrap()));
+    let postgres = weir_harness::Postgres::start().unwrap();
+    no_way_of_sending_shows(&ways::Server::Postgres(Box::new(postgres)));
 }
 
 fn replay(script: &str) -> history::Tally {

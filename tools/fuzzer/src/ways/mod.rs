@@ -33,7 +33,7 @@ pub enum Server {
     /// One voter and three workers.
     Weir(Box<Cluster>),
     /// To test the rules themselves.
-    Postgres(Postgres),
+    Postgres(Box<Postgres>),
 }
 
 /// What has come of some rounds.
