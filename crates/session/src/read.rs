@@ -245,10 +245,9 @@ impl Session {
             false => self.prove(may_choose && self.is_strict(&statement.last_binding())).await?,
         };
         let (mut replans, mut upstream, mut schema) = (0, None, Position(0));
-        // Each turn but the last follows a change of the catalog, or a wait for an upstream.
+        // Each pass but the last follows a change of the catalog, or a wait for an upstream.
         loop {
-            let floor =
-                self.floor_for(proof.position).max(upstream.unwrap_or_default()).max(schema);
+            let floor = self.floor_for(proof.position).max(upstream.unwrap_or(schema));
             let step = self.worker.reach(floor).await?;
             let catalog = &step.state.catalog;
             // Only an ordinary transaction can go on in a catalog that is no longer the latest.
@@ -262,7 +261,7 @@ impl Session {
                 Ok(binding) => binding.form(is_alone).clone(),
                 Err(error) => {
                     let later = self.await_schemas_in(statement.text(), catalog);
-                    schema = Box::pin(later).await?.ok_or(error)?;
+                    (schema, upstream) = (Box::pin(later).await?.ok_or(error)?, None);
                     continue;
                 }
             };
