@@ -130,9 +130,7 @@ impl Report {
     /// loss. A flush is a copy only while the log, which may have been dropped up to `cut`, still
     /// reaches back to it.
     pub(crate) fn can_stand_in(&self, shard: ShardOf, replica: &Replica, cut: Position) -> bool {
-        self.progress.has_saved(shard, replica)
-            && self.progress.durable >= cut
-            && !self.progress.covering(shard).any(|it| self.progress.lacking.contains(&it))
+        self.progress.has_saved(shard, replica) && self.progress.durable >= cut
     }
 }
 
@@ -164,7 +162,17 @@ impl Progress {
     }
 
     pub(crate) fn has_saved(&self, shard: ShardOf, replica: &Replica) -> bool {
-        self.knows(replica) && self.covering(shard).all(|it| self.saved.binary_search(&it).is_ok())
+        self.knows(replica) && self.covering(shard).all(|it| self.has_saved_all_rows(it))
+    }
+
+    /// Whether `shard` is saved and lacks no rows. Only then may the log or another store give up anything on its strength.
+    pub fn has_saved_all_rows(&self, shard: ShardId) -> bool {
+        self.saved.binary_search(&shard).is_ok() && self.lacking.binary_search(&shard).is_err()
+    }
+
+    /// Whether `shard` is served and lacks no rows.
+    pub fn serves_all_rows(&self, shard: ShardId) -> bool {
+        self.serving.binary_search(&shard).is_ok() && self.lacking.binary_search(&shard).is_err()
     }
 }
 

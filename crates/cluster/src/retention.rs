@@ -1,6 +1,7 @@
 //! How much of the log must be kept.
 //!
-//! An entry may go only once a majority of the replicas of every shard hold it durably. On top of
+//! An entry may go only once a majority of the replicas of every shard hold it durably. A replica that lacks
+//! rows does not count, since a disk that has them may return, and must then be able to catch up. On top of
 //! that rule there is slack: entries are kept for the slowest replica too, for as long as its
 //! worker would be waited for, so that a restart replays the log instead of copying its shards.
 //! A replica that is up and flushing is always waited for, since the cluster's health counts on it.

@@ -16,6 +16,8 @@ use crate::world::World;
 pub const FLUSHING: Millis = 16_000;
 /// A copy of the log has synced an entry within this time.
 pub const SYNCING: Millis = 300;
+/// The log is trimmed past a position within this time, if most replicas have saved that.
+const TRIMMING: Millis = 60_000;
 const LAST_WRITES: &str = "the last writes may be on no";
 const ROWS: usize = 50;
 
@@ -285,6 +287,32 @@ pub fn staged_rows_outlast_the_log(world: &mut World) -> Result<String> {
     await_health(world)?;
     (0..4).try_for_each(|worker| execute(world, worker, &has_only(&[1, 2, 3])))?;
     await_equal_replicas(world).map(|()| "nothing was lost".to_owned())
+}
+
+/// Every worker goes back to before a staged write, and the disks that have it return only much later.
+pub fn last_rows_return(world: &mut World) -> Result<String> {
+    let first = Name::Worker(0);
+    insert(world, 1)?;
+    world.run_for(FLUSHING);
+    let left_behind = back_up(world, vec![first]);
+    world.run_for(TRIMMING);
+    let without = back_up(world, world.workers());
+    stage(world, 3)?;
+    world.run_for(FLUSHING);
+    let with = back_up(world, world.workers());
+    restore(world, without);
+    world.run_for(TRIMMING);
+    expect_refusal(world, 0, "SELECT count(*) FROM quiet")?;
+
+    restore(world, left_behind);
+    world.run_for(FLUSHING);
+    let is_kept = world.nodes[&first].metrics().contains("store_rebuilds_total 0");
+    ensure!(is_kept, "a store was emptied on the word of peers that lack rows");
+
+    restore(world, with);
+    await_health(world)?;
+    (0..4).try_for_each(|worker| execute(world, worker, &has_only(&[1, 3])))?;
+    await_equal_replicas(world).map(|()| "the rows came back".to_owned())
 }
 
 pub fn diverged_worker(world: &mut World) -> Result<String> {

@@ -171,6 +171,8 @@ pub enum Scene {
     OldWorkersMeetALoad,
     /// The voters go back, and most workers crash with the rows of a staged write. They fetch its entry from the last worker.
     StagedRowsOutlastTheLog,
+    /// Every worker runs for a minute on a disk that lacks a staged write, and then gets its own back.
+    LastRowsReturn,
     /// A worker returns with rows that the log has lost, after the log has grown past it.
     DivergedWorker,
     /// A damaged store is rewritten, though staged writes keep coming that it cannot read.
@@ -348,6 +350,7 @@ impl Scene {
             Scene::LoneWorkerAhead => crate::rollback::lone_worker_ahead(world),
             Scene::OldWorkersMeetALoad => crate::rollback::old_workers_meet_a_load(world),
             Scene::StagedRowsOutlastTheLog => crate::rollback::staged_rows_outlast_the_log(world),
+            Scene::LastRowsReturn => crate::rollback::last_rows_return(world),
             Scene::DivergedWorker => crate::rollback::diverged_worker(world),
             Scene::RewriteBesideLoads => damage::rewrite_beside_loads(world),
             Scene::WorkersMoveAndReturn => moves::there_and_back(world),

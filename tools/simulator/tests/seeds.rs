@@ -127,6 +127,7 @@ fn every_scene_passes() {
         "lone-worker-ahead",
         "old-workers-meet-a-load",
         "staged-rows-outlast-the-log",
+        "last-rows-return",
         "diverged-worker",
         "rewrite-beside-loads",
         "deaf-leader",

@@ -158,3 +158,15 @@ fn a_worker_that_is_cut_off_is_down_unless_most_are() {
     rig.settle();
     assert_eq!(rig.transcript(), NOTHING);
 }
+
+#[test]
+fn the_log_is_not_cut_on_the_word_of_replicas_that_lack_rows() {
+    let mut rig = impatient(3);
+    (0..2).for_each(|number| rig.worker(number).progress.lacking = vec![ShardId(7)]);
+    let since = rig.committed;
+    rig.run_ms(60_000);
+    assert!(rig.truncation_limit() <= since);
+    rig.worker(0).progress.lacking.clear();
+    rig.run_ms(10_000);
+    assert!(rig.truncation_limit() > since);
+}

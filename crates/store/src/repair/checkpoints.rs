@@ -38,5 +38,5 @@ pub async fn remove_needless(replica: Arc<Replica>) {
 
 /// Whether a sound store has every row of `shard` durably, as of `position` or later.
 fn has_saved(store: &Progress, shard: ShardId, position: Position) -> bool {
-    store.durable >= position && store.saved.contains(&shard) && !store.lacking.contains(&shard)
+    store.durable >= position && store.has_saved_all_rows(shard)
 }

@@ -123,7 +123,7 @@ async fn replace_unsound_store(
 ) -> Result<bool, EngineError> {
     let writer = replica.writer.lock().await;
     let (condition, is_provisional) = (writer.condition(), writer.is_provisional());
-    let is_whole = writer.is_whole();
+    let is_whole = writer.is_filled();
     let may_keep_both = had_room && rewrite.is_none() && !writer.is_left_behind();
     // A rewrite takes the place of the stale store too, so it needs every shard to have been copied.
     let may_rewrite = may_keep_both && (!is_provisional || is_whole);

@@ -24,7 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub enum Remedy {
     /// The store has been replaced, or is stale, so its records are to be checked again.
     Replaced,
-    /// Each unreadable shard is durable at a sound peer, with the load. Such a peer soon forgets the records.
+    /// Each unreadable shard is durable at a sound peer, with all of the load. Such a peer soon forgets the records.
     CopyShards,
     /// Some shard's peers do not answer, or it has left those that do. The store goes stale with its records intact, and lets the stream
     /// go on. Otherwise this worker would never learn of a new epoch or placement, and so of the peers that can help.
@@ -47,7 +47,7 @@ pub async fn await_remedy(replica: &Replica, position: Position) -> Remedy {
         drop(writer);
         let stocks = inventories(replica, &holders).await;
         let ahead = || stocks.values().map(|it| &it.progress).filter(|it| it.durable >= position);
-        if shards.iter().all(|shard| ahead().any(|peer| peer.saved.contains(shard))) {
+        if shards.iter().all(|shard| ahead().any(|peer| peer.has_saved_all_rows(*shard))) {
             return Remedy::CopyShards;
         } else if are_all_heard(&holders, &stocks) {
             heard = Instant::now();

@@ -51,7 +51,7 @@ async fn could_catch_up(replica: &Replica) -> bool {
     replica.stream.could_start_from(durable).await
 }
 
-/// Whether no replica serves some shard of the stale store, and a start would lose no last copy.
+/// Whether no replica serves all the rows of some shard of the stale store, and a start would lose no last copy.
 ///
 /// It discards a provisional store, which the log has never counted on. Even so, each shard that is whole there must
 /// be on another disk. A stale one will do only together with this one: the log reaches back to one of any two.
@@ -74,11 +74,11 @@ async fn is_stranded(replica: &Replica) -> bool {
     let is_unserved = |(bucket, peers): &(Bucket, Vec<Address>)| {
         let shard = &bucket.shard();
         let may_serve = |peer| match stocks.get(peer) {
-            Some(stock) => stock.progress.serving.contains(shard),
+            Some(stock) => stock.progress.serves_all_rows(*shard),
             None => placement.worker_at(peer).is_some_and(|it| placement.is_up(it)),
         };
         own.stale.contains(shard)
-            && !own.progress.serving.contains(shard)
+            && !own.progress.serves_all_rows(*shard)
             && !peers.iter().any(may_serve)
     };
     let is_elsewhere = |shard| {

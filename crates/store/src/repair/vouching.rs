@@ -39,7 +39,7 @@ pub async fn at_stake(replica: &Replica) -> Option<(Position, Holders)> {
 
 /// Whether an unsound store may be emptied before anything has taken its place.
 ///
-/// One that the log has left behind can never be a copy again, so a peer's word is enough. Any other
+/// One that the log has left behind can never be a copy again, so the word of one peer that lacks no rows is enough. Any other
 /// may have the only readable copy of some rows. It goes only if each of its shards lacks no replica but
 /// this one: the others are sound, and have just read it through. Stale stores would wait for each other
 /// in that way, so one of them [goes first](goes_before). A stale one also goes before a damaged one, which is
@@ -130,14 +130,14 @@ pub async fn vouching(
         let needed = if one_will_do { 1 } else { others.min(peers.len()).saturating_sub(excused) };
         // An unsound store says that it has saved nothing, so two of them cannot each rely on the
         // other. One that is far behind does not count, since the log may have left it behind too.
-        let has_saved = |it: &Progress| it.applied >= since && it.saved.contains(shard);
-        let is_full = |it: &Progress| it.durable >= since && !it.lacking.contains(shard);
-        let vouches = |it: &Progress| has_saved(it) && (one_will_do || is_full(it));
+        let has_saved = |it: &Progress| it.applied >= since && it.has_saved_all_rows(*shard);
+        let vouches = |it: &Progress| has_saved(it) && (one_will_do || it.durable >= since);
         let stays = |peer: &Address, it: &Stock| {
             let Quorum::AllEvenDamaged { out_of_turn } = quorum else { return false };
             (out_of_turn || peer > replica.endpoint.address())
                 && it.damaged.contains(shard)
-                && is_full(&it.progress)
+                && it.progress.durable >= since
+                && !it.progress.lacking.contains(shard)
         };
         peers.retain(|peer| {
             inventories.get(peer).is_some_and(|it| vouches(&it.progress) || stays(peer, it))

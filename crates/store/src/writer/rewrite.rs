@@ -40,6 +40,13 @@ impl Writer {
         self.holdings.whole().count() == self.holdings.all().len()
     }
 
+    /// Whether it is whole, and lacks no rows of any table. A peer that lacks some of those gives none, and a stale store may have them.
+    pub fn is_filled(&self) -> bool {
+        let mut owed = self.intake.debts().indexes();
+        self.is_whole()
+            && !owed.any(|it| self.source_of(it) == Some(it) && !self.state.is_backfilling(it))
+    }
+
     /// Sets whether a damaged store leaves its shards out of its [stock](Self::stock).
     pub fn set_giving_up(&mut self, is_giving_up: bool) {
         self.is_giving_up = is_giving_up;
@@ -75,9 +82,9 @@ impl Writer {
         Ok(true)
     }
 
-    /// Removes the stale store, if every shard has been copied.
+    /// Removes the stale store, if this one has all its rows.
     pub fn confirm_if_whole(&mut self) -> Result<(), EngineError> {
-        if self.is_provisional() && self.condition == Condition::Sound && self.is_whole() {
+        if self.is_provisional() && self.condition == Condition::Sound && self.is_filled() {
             // Only a flush waits for space, and tells of a store that will never write again.
             self.engine.flush().inspect_err(|error| self.suffer(error, Condition::Stale))?;
             self.engine.confirm_wipe()?;

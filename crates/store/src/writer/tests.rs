@@ -171,3 +171,29 @@ fn no_page_of_an_abandoned_index_is_copied() {
     writer.publish();
     assert_eq!(writer.copied(shard, &past_mark), (0, vec![index]));
 }
+
+#[test]
+fn a_stale_store_is_kept_while_its_replacement_lacks_rows() {
+    let (shard, loaded) = (ShardId(0), IndexId(LOADED + 1));
+    for had_all_rows in [true, false] {
+        let mut writer = Writer::with_tables();
+        if !had_all_rows {
+            writer.miss_a_load();
+            writer.serve_short(writer.bucket(shard));
+        }
+        let flushed = writer.begin_flush().unwrap();
+        writer.finish_flush(flushed);
+        writer.suffer(&EngineError::Failed("a write has failed".into()), Condition::Stale);
+        assert!(writer.start_over_provisionally().unwrap());
+        let end = crate::inflow::Cursor { lacking: vec![loaded], ..Default::default() };
+        writer.settle_copy(shard, &end);
+        writer.confirm_if_whole().unwrap();
+        assert!(writer.is_provisional());
+
+        writer.edit(
+            [ObjectId::Index(loaded), ObjectId::Table(TableId(LOADED))].map(Edit::Remove).into(),
+        );
+        writer.confirm_if_whole().unwrap();
+        assert!(!writer.is_provisional());
+    }
+}
