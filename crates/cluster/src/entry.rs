@@ -54,6 +54,25 @@ impl Entry {
         !self.commands.is_empty()
     }
 
+    /// Whether a client may have been told of it. Entries that only keep time, or say who the nodes are, go on without any.
+    pub fn is_write(&self) -> bool {
+        use Command::{Adjust, Drain, Init, Lead, RaiseFormat, Seat, Shrink, Vacate};
+        let is_about_nodes = |command: &Command| {
+            matches!(
+                command,
+                Init { .. }
+                    | Adjust { .. }
+                    | Drain(_)
+                    | Shrink(_)
+                    | Vacate { .. }
+                    | Seat(_)
+                    | RaiseFormat { .. }
+                    | Lead(_)
+            )
+        };
+        !self.changes.is_empty() || !self.commands.iter().all(is_about_nodes)
+    }
+
     /// About what it takes to apply, as the bytes that one replica of every shard would write. Each index
     /// holds whole rows, and a key costs much the same however short its row. `catalog` is the one after it.
     pub fn work(&self, catalog: &Catalog) -> u64 {

@@ -718,6 +718,8 @@ fn restored_to_before_two_joined() -> Cluster {
 fn copies_from_before_workers_joined_wait_for_those() {
     let cluster = restored_to_before_two_joined();
     cluster.workers[1..].iter().for_each(|worker| worker.resume().unwrap());
+    // The first worker's copy cannot tell what it had acknowledged.
+    cluster.await_doubt_of_last_writes().and_then(|()| cluster.force_most_voters()).unwrap();
     cluster.workers.iter().for_each(|worker| assert_notes(worker, 20));
 }
 
@@ -755,7 +757,7 @@ fn writes_that_snapshots_have_lost_are_warned_of_and_can_be_recovered() {
     cluster.workers.iter().for_each(|worker| assert_notes(worker, 20));
     cluster.workers[1..].iter().for_each(|worker| worker.pause().unwrap());
     let mut old = [&mut cluster.voters[0], &mut cluster.workers[0]];
-    old.iter_mut().for_each(|node| node.kill().unwrap());
+    old.iter_mut().for_each(|node| node.power_off().unwrap());
     for (node, snapshot) in old.into_iter().zip(snapshots) {
         restore_folder(node, &snapshot);
         node.start().unwrap();

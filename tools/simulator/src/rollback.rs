@@ -42,8 +42,9 @@ pub fn back_up(world: &World, names: Vec<Name>) -> Vec<(Name, Disk)> {
     names.into_iter().map(|name| (name, world.nodes[&name].disk.backup())).collect()
 }
 
+/// Starts nodes on other disks, and on other machines. So no receipt shows that a voter's disk has gone back.
 pub fn restore(world: &mut World, disks: Vec<(Name, Disk)>) {
-    disks.iter().for_each(|(name, _)| world.node(*name).kill());
+    disks.iter().for_each(|(name, _)| _ = world.node(*name).leave());
     for (name, disk) in disks {
         world.node(name).disk = disk;
         world.start(name);

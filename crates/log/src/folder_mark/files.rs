@@ -40,7 +40,12 @@ impl MarkFiles {
         Self(Place::Memory(Arc::default()))
     }
 
-    /// Other simulated files, as a snapshot of these would have them, or else a copy.
+    /// Other simulated files, as a snapshot of these would have them.
+    pub fn snapshot(&self) -> Self {
+        self.duplicate(false)
+    }
+
+    /// Likewise, or else as a copy would.
     pub(crate) fn duplicate(&self, is_copy: bool) -> Self {
         let Place::Memory(files) = &self.0 else { unreachable!("only a simulated disk is copied") };
         let mut files = files.lock().clone();
@@ -70,7 +75,8 @@ impl MarkFiles {
         let directory = match &self.0 {
             Place::Directory(directory) => directory,
             Place::Memory(files) => {
-                files.lock().insert(name, contents);
+                let is_copy = contents.is_copy || contents.text.is_empty();
+                files.lock().insert(name, Contents { is_copy, ..contents });
                 return Ok(());
             }
         };

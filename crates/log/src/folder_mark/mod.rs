@@ -28,6 +28,7 @@ use crate::voter::recovery::witnesses::Visits;
 
 const MARK: &str = "original";
 const CLEAN_STOP: &str = "stopped";
+/// Release 0.4 wrote this when it went on with a part of a proof.
 const POSSIBLE_LOSS: &str = "possible-loss";
 pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -219,18 +220,16 @@ impl FolderMark {
         }
     }
 
+    /// Records that the folder has gone back, whatever its mark says. That takes no room on the disk.
+    pub(crate) async fn void(&self, host: &Host) -> io::Result<()> {
+        self.write(host, MARK, String::new()).await?;
+        self.known.lock().provenance.is_original = false;
+        Ok(())
+    }
+
     /// The time after which this voter may have lost writes, unless an operator has accepted that.
     pub(crate) fn possible_loss(&self) -> Option<i64> {
         self.known.lock().possible_loss
-    }
-
-    /// Records that writes after `time` may be lost. An earlier time that is on record stays.
-    pub(crate) async fn record_possible_loss(&self, host: &Host, time: i64) -> io::Result<()> {
-        if self.possible_loss().is_none_or(|earlier| time < earlier) {
-            self.write(host, POSSIBLE_LOSS, time.to_string()).await?;
-            self.known.lock().possible_loss = Some(time);
-        }
-        Ok(())
     }
 
     pub(crate) async fn accept_possible_loss(&self, host: &Host) -> io::Result<()> {

@@ -186,6 +186,9 @@ impl Voter {
         endpoint.limit_arriving(memory_bytes / ARRIVING_DIVISOR);
         let mark = disk.mark();
         let storage = Storage::open(disk).await?;
+        if Receipts::show_a_loss(&receipt, me, &storage.contents()) {
+            mark.void(&host).await?;
+        }
         let receipts = Arc::new(Receipts::open(host.clone(), receipt, me, &storage.contents()));
         storage.report_to(receipts.clone());
         storage.limit_sending(memory_bytes / SENDING_DIVISOR);

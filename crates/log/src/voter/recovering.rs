@@ -154,6 +154,7 @@ impl Shared {
             voters: log.voters().unwrap_or(&self.listed).clone(),
             acknowledged: self.storage.acknowledged(),
             is_original: self.mark.provenance().is_original,
+            last_write: self.receipts.last_write(log),
             testimony: self.receipts.testify(false),
             now: Instant::now(),
             moment: Moment::now(&self.host),
@@ -259,20 +260,15 @@ impl Shared {
         Statement { worker: worker.clone(), provenance, contact }
     }
 
-    /// How many other voters have their own folders. That matters only to one that has not.
+    /// How many other voters have their own folders.
     async fn count_originals(&self) -> usize {
-        let (voters, matters) = (self.voters(), !self.mark.provenance().is_original);
-        let others = voters.seats().iter().filter(|it| matters && *it != self.endpoint.address());
+        let voters = self.voters();
+        let others = voters.seats().iter().filter(|it| *it != self.endpoint.address());
         let marks = join_all(others.map(|it| self.endpoint.call(it, AskProvenance, ASK_TIMEOUT)));
         marks.await.iter().flatten().filter(|mark| mark.is_original).count()
     }
 
     async fn begin_epoch(&self, epoch: &Epoch) -> Result<(), Obstacle> {
-        if let Some(time) = epoch.possible_loss {
-            tracing::warn!("the last writes may be lost");
-            let recorded = self.mark.record_possible_loss(&self.host, time).await;
-            recorded.map_err(|error| Obstacle::UnwritableFolder(error.to_string()))?;
-        }
         if let Some(resumption) = &epoch.resumption {
             self.resume(resumption).await?;
         }

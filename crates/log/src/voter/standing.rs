@@ -70,7 +70,7 @@ impl Request for AskObstacle {
     type Reply = Option<Obstacle>;
 }
 
-/// Asks a voter for the time after which it may have lost writes, if no operator has accepted that.
+/// Asks a voter for the time after which release 0.4 may have lost writes, if no operator has accepted that.
 #[derive(Serialize, Deserialize)]
 pub struct AskPossibleLoss;
 
@@ -106,7 +106,7 @@ impl Request for Found {
 }
 
 /// Tells a recovering voter to make do with the voters that answer, or with the workers if it is waiting for those.
-/// One that takes part already no longer warns of [writes that may be lost](super::recovery::last_writes).
+/// One that takes part already no longer warns of [writes that may be lost](AskPossibleLoss).
 #[derive(Serialize, Deserialize)]
 pub struct Force;
 

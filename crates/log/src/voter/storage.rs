@@ -37,6 +37,7 @@ use super::record::{HEADER, Record, damaged};
 use super::types::{Checkpoint, LogId, RaftEntry, Types, Vote};
 use super::watermark::Watermark;
 use crate::LogDisk;
+use crate::folder_mark::Commit;
 use crate::size::MAX_COMMIT_REQUEST_BYTES;
 
 const CACHE_BYTES: usize = 8 << 20;
@@ -135,6 +136,11 @@ impl Storage {
     /// From now on, `receipts` are told of what is durable before anyone else is.
     pub fn report_to(&self, receipts: Arc<Receipts>) {
         self.0.receipts.get_or_init(|| receipts);
+    }
+
+    /// Tells the receipts that a write of this `cluster` is committed.
+    pub fn note_write(&self, cluster: u64, commit: Commit) {
+        self.0.receipts.get().inspect(|receipts| receipts.note_write(cluster, commit));
     }
 
     /// Tells the receipts that the cluster's `format` is committed.

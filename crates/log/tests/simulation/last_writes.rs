@@ -31,6 +31,12 @@ fn force_all(cluster: &mut Cluster) {
     force(cluster, &Vec::from_iter(cluster.voters().iter().map(String::as_str)));
 }
 
+/// Checks that the voters wait, since they have lost their disks and some worker has crashed. Then forces them.
+pub fn force_past_last_writes(cluster: &mut Cluster) {
+    expect_waiting(cluster);
+    force_all(cluster);
+}
+
 /// The record checks that no position gets a second entry, so nothing is lost once the voters have their own folders again.
 #[test]
 fn after_a_crash_of_all_workers_voters_wait_for_their_own_folders() {
@@ -107,23 +113,81 @@ fn a_worker_that_the_log_has_outlived_vouches_for_nothing() {
 }
 
 #[test]
-fn if_only_some_workers_vouch_the_status_warns_until_an_operator_accepts_that() {
+fn if_only_some_workers_vouch_the_voters_wait_to_be_forced() {
     for (voters, is_stopped) in [(1, false), (3, false), (3, true)] {
         let mut cluster = Cluster::running(46, voters, 3);
         cluster.lose_log();
-        WORKERS[1..].iter().for_each(|worker| cluster.crash(worker));
+        cluster.crash("w2");
         if is_stopped {
             cluster.stop_worker("w0");
         }
-        for _ in 0..2 {
-            assert_eq!(warnings(&mut cluster).len(), 1);
-            cluster.nodes().iter().for_each(|node| cluster.crash(node));
-        }
-        cluster.converge();
+        expect_waiting(&mut cluster);
         force_all(&mut cluster);
-        cluster.voters().iter().for_each(|voter| cluster.crash(voter));
         assert_eq!(warnings(&mut cluster), [""; 0]);
     }
+}
+
+/// Kills every voter's process, and puts these `disks` in the place of theirs. Gives those.
+fn swap_disks(cluster: &mut Cluster, disks: &[SimulatedDisk]) -> Vec<SimulatedDisk> {
+    cluster.voters().iter().for_each(|voter| cluster.restart_process(voter));
+    let before = snapshots(cluster);
+    cluster.voters().iter().zip(disks).for_each(|(it, disk)| cluster.disk(it).restore(disk));
+    before
+}
+
+fn snapshots(cluster: &Cluster) -> Vec<SimulatedDisk> {
+    cluster.voters().iter().map(|voter| cluster.disk(voter).copy()).collect()
+}
+
+/// They go on waiting on a later snapshot, and after a reboot.
+#[test]
+fn voters_whose_receipts_show_that_their_disks_have_gone_back_wait_for_their_own() {
+    for voters in [1, 3] {
+        let mut cluster = Cluster::running(48, voters, 3);
+        let first = snapshots(&cluster);
+        cluster.run_for(SECOND);
+        let (second, flushed) = (snapshots(&cluster), cluster.record().saved.clone());
+        cluster.run_for(SECOND);
+        WORKERS.iter().for_each(|worker| cluster.crash(worker));
+        cluster.record().saved = flushed;
+        let own = swap_disks(&mut cluster, &first);
+        expect_waiting(&mut cluster);
+        let refuted = swap_disks(&mut cluster, &second);
+        expect_waiting(&mut cluster);
+        swap_disks(&mut cluster, &refuted);
+        cluster.voters().iter().for_each(|voter| cluster.crash(voter));
+        expect_waiting(&mut cluster);
+        swap_disks(&mut cluster, &own);
+        assert_eq!(warnings(&mut cluster), [""; 0]);
+    }
+}
+
+#[test]
+fn workers_that_have_kept_running_vouch_whatever_the_receipts_show() {
+    let mut cluster = Cluster::running(50, 3, 3);
+    let old = snapshots(&cluster);
+    cluster.run_for(SECOND);
+    let disks = Vec::from_iter(cluster.voters().iter().map(|voter| cluster.disk(voter)));
+    disks.iter().for_each(|disk| disk.set_hung(true));
+    cluster.run_for(SECOND / 2);
+    swap_disks(&mut cluster, &old);
+    disks.iter().for_each(|disk| disk.set_hung(false));
+    assert_eq!(warnings(&mut cluster), [""; 0]);
+}
+
+#[test]
+fn a_clean_stop_in_a_snapshot_does_not_outweigh_a_receipt() {
+    let mut cluster = Cluster::running(49, 3, 3);
+    WORKERS.iter().for_each(|worker| cluster.stop_worker(worker));
+    let (disks, stores) = (snapshots(&cluster), cluster.record().saved.clone());
+    let marks = cluster.record().marks.clone().into_iter().map(|(name, it)| (name, it.snapshot()));
+    let marks = marks.collect();
+    cluster.converge();
+    WORKERS.iter().for_each(|worker| cluster.crash(worker));
+    cluster.record().saved = stores;
+    cluster.record().marks = marks;
+    swap_disks(&mut cluster, &disks);
+    expect_waiting(&mut cluster);
 }
 
 /// Has writes acknowledged that no worker receives. Gives the voters' own disks, in place of which they get empty ones or snapshots.

@@ -10,6 +10,7 @@ use weir_types::Position;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, address};
+use crate::last_writes::force_past_last_writes;
 use crate::record::Record;
 
 pub fn force(cluster: &mut Cluster, voters: &[&str]) {
@@ -61,6 +62,9 @@ fn a_log_that_has_gone_back_hears_workers_that_it_does_not_know() {
         cluster.disk("v0").restore(&disks[log]);
         cluster.record().saved.insert("w0".into(), store);
         ["v0", "w0"].iter().for_each(|node| cluster.restart(node));
+        if log == 2 {
+            force_past_last_writes(&mut cluster);
+        }
         cluster.converge();
     }
 }
@@ -236,11 +240,12 @@ fn voters_that_have_all_lost_their_disks_go_on_from_the_workers() {
 }
 
 #[test]
-fn a_worker_that_has_lost_its_disk_too_does_not_keep_the_log_from_going_on() {
+fn if_a_worker_has_lost_its_disk_too_the_log_goes_on_whole_once_it_is_forced() {
     let mut cluster = Cluster::running(32, 1, 3);
     cluster.lose_log();
     cluster.crash("w2");
     cluster.record().saved.remove("w2");
+    force_past_last_writes(&mut cluster);
     cluster.converge();
 }
 
@@ -400,6 +405,7 @@ fn init_waits_for_a_worker_that_is_missing_from_a_cluster_with_no_log() {
     });
     let advice = cluster.status().advice;
     assert!(advice.len() == 1 && advice[0].starts_with("Start every worker"), "{advice:?}");
+    force_past_last_writes(&mut cluster);
     cluster.converge();
 }
 
@@ -417,6 +423,7 @@ fn init_creates_no_cluster_while_the_workers_reach_only_the_other_voters() {
     cluster.crash("w2");
     ["w0", "w1"].iter().for_each(|worker| cluster.cut(worker, "v0", false));
     init_for(&mut cluster, 5 * SECOND);
+    force_past_last_writes(&mut cluster);
     cluster.converge();
 }
 

@@ -83,10 +83,13 @@ pub fn swaps(world: &mut World) -> Result<String> {
 
     // So it does if the voters' logs are from before the swap, or empty.
     let empty = Vec::from_iter(world.voters().into_iter().map(|it| (it, Disk::empty(it, 0))));
-    for mut disks in [old_voters, empty] {
+    for (mut disks, are_empty) in [(old_voters, false), (empty, true)] {
         world.run_for(FLUSHING);
         disks.push((a, Disk::empty(a, 0)));
         restore(world, disks);
+        if are_empty {
+            force_past_last_writes(world)?;
+        }
         check_rows(world)?;
         ensure!(shards(world) == before, "the empty folder went by an old log");
     }

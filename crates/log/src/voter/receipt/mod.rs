@@ -6,6 +6,9 @@
 //! A life that finds no receipt for its disk begins a line of its own, and overwrites the file before it says or writes anything.
 //! A receipt is good only from when its line has taken part, so no restart can make an old disk good.
 //!
+//! A receipt can also show that the disk has gone back. The folder's mark is then voided before the receipt is overwritten.
+//! The [last write](LastWrite) is handed on from line to line, so it also shows that of a later folder that is put in its place.
+//!
 //! Once it is good, a kill at any moment leaves it so. It is renewed in the same write that admits a life, and it names each
 //! state of the disk that takes a promise back before the disk can be in that state.
 
@@ -13,6 +16,7 @@ mod file;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 pub use file::ReceiptFile;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -25,6 +29,7 @@ use super::farewell::Farewell;
 use super::record::{seal, unseal};
 use super::recovery::witnesses::{Claim, Testimony, Visitor, Visits};
 use super::types::{LogId, Vote};
+use crate::folder_mark::Commit;
 use crate::freshness::Moment;
 
 /// Until the cluster has this format, a life of release 0.3 may come between two that keep receipts, and follow none of the rules.
@@ -74,7 +79,26 @@ struct Receipt {
     retractions: Vec<Promises>,
 }
 
+/// The last [write](weir_cluster::Entry::is_write) that a voter has seen committed on this machine. It follows the receipt in its file.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct LastWrite {
+    cluster: u64,
+    pub commit: Commit,
+    pub seen: Moment,
+}
+
 impl Receipt {
+    fn read(file: &ReceiptFile) -> Option<(Self, Option<LastWrite>)> {
+        let bytes = Bytes::from(file.read().ok()?);
+        let (receipt, length) = unseal(&bytes).ok()??;
+        let last_write = unseal(&bytes.slice(length..)).ok().flatten();
+        Some((receipt, last_write.and_then(|(it, _)| it)))
+    }
+
+    fn is_kept_by(&self, log: &Contents) -> bool {
+        self.retractions.iter().chain([&self.promises]).any(|it| it.are_kept_by(log))
+    }
+
     /// The one in `file`, if it is good for this `voter` and its `log`. Otherwise it says why not.
     fn take_over(
         file: &ReceiptFile,
@@ -82,14 +106,12 @@ impl Receipt {
         log: &Contents,
         now: Duration,
     ) -> Result<Self, &'static str> {
-        let found = file.read().ok().and_then(|bytes| unseal::<Self>(&bytes.into()).ok()?);
-        let (it, _) = found.ok_or("this machine has none for its folder")?;
-        let is_kept = it.retractions.iter().chain([&it.promises]).any(|it| it.are_kept_by(log));
+        let (it, _) = Self::read(file).ok_or("this machine has none for its folder")?;
         if it.me.voter != *voter || it.took_part.is_some_and(|at| at.uptime > now) {
             Err("the one for its folder is of another voter or another boot")
         } else if it.took_part.is_none() {
             Err("its last life took no part, or did not see the cluster reach format 4")
-        } else if !is_kept && !Bug::TrustReceiptOfAnyDisk.is_planted() {
+        } else if !it.is_kept_by(log) && !Bug::TrustReceiptOfAnyDisk.is_planted() {
             Err("its disk lacks something that its last life had synced")
         } else {
             Ok(Self { promises: Promises::of(log), retractions: Vec::new(), ..it })
@@ -109,12 +131,22 @@ pub struct Receipts {
 
 struct State {
     receipt: Receipt,
+    last_write: Option<LastWrite>,
     takes_part: bool,
     /// Whether the cluster is known to have the [`FORMAT`].
     is_raised: bool,
 }
 
 impl Receipts {
+    /// Whether `file` shows that the `log` of this `voter` has lost something that it had synced while it took part.
+    pub fn show_a_loss(file: &ReceiptFile, voter: &Address, log: &Contents) -> bool {
+        Receipt::read(file).is_some_and(|(it, _)| {
+            let is_of_this_log =
+                it.me.voter == *voter && it.promises.cluster == Promises::of(log).cluster;
+            is_of_this_log && it.took_part.is_some() && !it.is_kept_by(log)
+        })
+    }
+
     /// Takes over the receipt in `file` if the `log` has all its promises, and otherwise begins a line.
     pub fn open(host: Host, file: ReceiptFile, voter: &Address, log: &Contents) -> Self {
         let (started, life) = (host.uptime(), host.random());
@@ -133,7 +165,8 @@ impl Receipts {
         // The log's base may be from before the raise, but a receipt is not.
         let is_raised = receipt.took_part.is_some()
             || log.base.as_ref().is_some_and(|base| base.state.format >= FORMAT);
-        let state = State { receipt, takes_part: false, is_raised }.into();
+        let last_write = Receipt::read(&file).and_then(|(_, last_write)| last_write);
+        let state = State { receipt, last_write, takes_part: false, is_raised }.into();
         let receipts = Self { host, file, started, life, state };
         receipts.renew();
         receipts
@@ -161,6 +194,18 @@ impl Receipts {
         if !is_noted(&self.state.lock().receipt) {
             self.change(|it| (it.receipt.promises, it.receipt.retractions) = (promises, vec![]));
         }
+    }
+
+    /// Notes that a write of this `cluster` is committed.
+    pub fn note_write(&self, cluster: u64, commit: Commit) {
+        let seen = Moment::now(&self.host);
+        self.change(|it| it.last_write = Some(LastWrite { cluster, commit, seen }));
+    }
+
+    /// The last that was noted, if it is of the same cluster as `log`.
+    pub fn last_write(&self, log: &Contents) -> Option<LastWrite> {
+        let cluster = log.base.as_ref()?.cluster;
+        self.state.lock().last_write.filter(|it| it.cluster == cluster)
     }
 
     pub fn note_visit(&self, visitor: Visitor) {
@@ -217,6 +262,6 @@ impl Receipts {
         if state.takes_part && state.is_raised {
             state.receipt.took_part = Some(Moment::now(&self.host));
         }
-        self.file.write(seal(&state.receipt).to_vec());
+        self.file.write([seal(&state.receipt).to_vec(), seal(&state.last_write).to_vec()].concat());
     }
 }

@@ -350,21 +350,20 @@ impl Heads {
         workers.filter(|it| !self.has_spoken(it)).cloned().collect()
     }
 
-    /// Checks that a log that goes on from `start` has what was promised, and what was `acknowledged` unless the operator has given that up.
-    pub(super) fn check_reach(
+    /// Checks that a log that goes on from `start` has what the operator was promised.
+    pub(super) fn check_promise(&self, start: LogId) -> Result<(), Obstacle> {
+        if self.promised > Some(start) { Err(Obstacle::KeepsLessThanPromised) } else { Ok(()) }
+    }
+
+    /// The position of what was `acknowledged`, if that is beyond `start` and the operator has not given it up.
+    pub(super) fn note_watermark(
         &mut self,
         start: LogId,
         acknowledged: Option<LogId>,
-    ) -> Result<(), Obstacle> {
-        if self.promised > Some(start) {
-            return Err(Obstacle::KeepsLessThanPromised);
-        }
-        let Some(lost) = acknowledged.filter(|&id| id > start && self.may_lose < Some(id.index))
-        else {
-            return Ok(());
-        };
+    ) -> Option<u64> {
+        let lost = acknowledged.filter(|&id| id > start && self.may_lose < Some(id.index))?;
         self.lost_watermark = Some(lost.index);
-        Err(Obstacle::LogIsShort { kept: start.index, lost: lost.index })
+        self.lost_watermark
     }
 
     /// Checks that the `state` of `worker` is later than a log that ends at `last`, and than every worker, whatever clocks have said.
@@ -513,7 +512,7 @@ mod tests {
             Some(Start::HeadOf("w1".into(), at(20)))
         );
         heads.promised = Some(log_id(at(20)));
-        let goes_on = [19, 20].map(|start| heads.check_reach(log_id(at(start)), None).is_ok());
+        let goes_on = [19, 20].map(|start| heads.check_promise(log_id(at(start))).is_ok());
         assert_eq!(goes_on, [false, true]);
     }
 

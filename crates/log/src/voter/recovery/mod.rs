@@ -12,9 +12,8 @@
 
 mod doubt;
 pub mod heads;
-pub mod last_writes;
-mod later_workers;
 mod obstacle;
+mod proof;
 pub mod rollback;
 pub mod survey;
 pub mod witnesses;
@@ -32,6 +31,7 @@ use weir_net::Address;
 use witnesses::{Testimony, Unspanned};
 
 use super::contents::Contents;
+use super::receipt::LastWrite;
 use super::restore::Resumption;
 use super::types::{Checkpoint, LogId};
 use crate::freshness::Moment;
@@ -95,6 +95,8 @@ pub struct Facts<'a> {
     pub acknowledged: Option<LogId>,
     /// Whether its folder is the one that it last ran with, as far as that shows.
     pub is_original: bool,
+    /// The last write that its receipt has seen committed.
+    pub last_write: Option<LastWrite>,
     /// What it would tell another voter.
     pub testimony: Testimony,
     pub now: Instant,

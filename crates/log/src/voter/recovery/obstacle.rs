@@ -208,8 +208,8 @@ impl fmt::Display for Obstacle {
                 write!(f, "workers that joined later may have rows that its log lacks ({reason})")
             }
             Self::LastWrites => f.write_str(
-                "the last writes may be on no folder: most voters' are empty or copies, and no \
-                 worker has kept running or stopped cleanly since the log's last entries",
+                "the last writes may be on no folder: most voters' are empty or have been put back, \
+                 and not every worker has kept running or stopped cleanly",
             ),
             Self::UnreceivedWrite { position, worker } => write!(
                 f,

@@ -15,12 +15,11 @@
 //! **It visits them all,** so that no [receipt](super::witnesses) of an earlier life counts afterwards. If it has passed over a voter, or
 //! cannot reach some member at the address that the log has for it, it waits until those have lapsed. One that is gone for good is no witness.
 //!
-//! **It gives up nothing that it knows it has acknowledged.** If neither its log nor the workers reach its [watermark](crate::voter::watermark), it waits to be forced.
+//! **It goes on only with [proof](super::proof)** that no acknowledged write is missing, and otherwise waits to be forced.
 //! So it does if some shard cannot be brought to the furthest entry. Not even by force does it go on from there, which would strand that shard for good.
 //!
 //! **It listens for the full time, whoever has spoken.** The log and any worker may be older than some of the members,
 //! so no list of theirs shows that everyone has been heard. Only time does: a running worker speaks within [`LISTENING`](super::heads::LISTENING).
-//! For those that are not running, see [`later_workers`](super::later_workers). For those that have crashed, see [`last_writes`](super::last_writes).
 //!
 //! **It begins an epoch** (see [`Lineage`](weir_cluster::Lineage)), by voting for itself in a term far ahead.
 //! To Raft that is a candidate that failed, which is always safe. Every majority then includes a voter that has
@@ -37,8 +36,9 @@ use weir_net::{Address, CallError};
 use weir_planted::Bug;
 
 use super::heads::Start;
+use super::proof::{self, Account, Evidence, Verdict};
 use super::witnesses::{LAPSE, Testimony};
-use super::{Facts, Goal, Next, Obstacle, Recovery, Seating, State, last_writes, later_workers};
+use super::{Facts, Goal, Next, Obstacle, Recovery, Seating, State};
 use crate::folder_mark::{LastContact, Provenance};
 use crate::voter::receipt;
 use crate::voter::restore::Resumption;
@@ -64,8 +64,6 @@ pub struct Statement {
 
 /// What a voter writes to begin an epoch.
 pub struct Epoch {
-    /// The time after which writes may be lost. It is recorded before all else.
-    pub possible_loss: Option<i64>,
     pub resumption: Option<Resumption>,
     /// The latest term that it knows of. Its vote is to be in a later epoch.
     pub known: Term,
@@ -166,24 +164,30 @@ impl Recovery {
         facts: &Facts,
     ) -> Next {
         let is_past = |time| facts.now - self.started >= time;
-        let joins = placement_of(&start).joins();
-        if let Err(obstacle) =
-            later_workers::rule_out(&self.heads, facts.is_original, joins, statements)
-        {
+        self.heads.check_none_ahead_fell_silent(stamp(start.id))?;
+        self.heads.check_promise(start.id)?;
+        let members = statements.iter().map(|it| self.account(it, visited, facts));
+        let evidence = Evidence {
+            members: members.collect::<Result<_, _>>()?,
+            end: stamp(start.id),
+            joins: placement_of(&start).joins(),
+            lost_watermark: self.heads.note_watermark(start.id, facts.acknowledged),
+            last_write: facts.last_write.map(|it| it.commit),
+            has_own_folder: facts.is_original,
+            own_folders: originals + usize::from(facts.is_original),
+            voters: facts.voters.seats().len(),
+        };
+        if let Verdict::WaitForForce(obstacle) = proof::judge(&evidence) {
             self.heads.is_stuck = true;
-            if !self.heads.is_forced {
+            // A loss that is known is given up only by a force that has been told of it.
+            if !self.heads.is_forced || evidence.lost_watermark.is_some() {
                 return Err(obstacle);
-            } else if !is_past(SHORT_ROLL_LIFETIME) {
-                // Later workers may still be serving under a raised staleness bound.
+            }
+            // Later workers may still be serving under a raised staleness bound.
+            if matches!(obstacle, Obstacle::LaterWorkers { .. }) && !is_past(SHORT_ROLL_LIFETIME) {
                 return Err(Obstacle::Outwaiting(SHORT_ROLL_LIFETIME));
             }
         }
-        self.heads.check_none_ahead_fell_silent(stamp(start.id))?;
-        self.heads.check_reach(start.id, facts.acknowledged)?;
-        // One folder that is a voter's own decides nothing for the others.
-        let has_sound_folders = facts.is_original || originals > facts.voters.seats().len() / 2;
-        let possible_loss =
-            last_writes::vouch(&mut self.heads, &start, has_sound_folders, statements)?;
         let is_visited = |it: &Address| {
             self.heads.forgotten.contains(it)
                 || visited.iter().any(|by| by.node.as_str() == it.as_str())
@@ -198,13 +202,31 @@ impl Recovery {
         let known =
             vote.max(facts.acknowledged.map(|id| id.leader_id)).map(term).unwrap_or_default();
         let (known, voters) = (known.max(stamp(start.id).term), facts.voters.clone());
-        Ok(State::BeginningEpoch(Epoch {
-            possible_loss,
-            resumption,
-            known,
-            seat: seating.seat,
-            voters,
-        }))
+        Ok(State::BeginningEpoch(Epoch { resumption, known, seat: seating.seat, voters }))
+    }
+
+    /// What a member's `statement` adds to the evidence. One that has been passed over vouches for nothing.
+    fn account(
+        &self,
+        Statement { worker, provenance, contact }: &Statement,
+        visited: &[Testimony],
+        facts: &Facts,
+    ) -> Result<Account, Obstacle> {
+        let (provenance, contact) = match (provenance, contact) {
+            (Ok(provenance), Ok(contact)) => (*provenance, *contact),
+            // A worker of release 0.3 cannot tell.
+            (Ok(provenance), Err(CallError::Refused(_))) => (*provenance, None),
+            _ if self.heads.is_forced || self.heads.forgotten.contains(worker) => {
+                Default::default()
+            }
+            (Err(error), _) | (_, Err(error)) => {
+                return Err(Obstacle::NoAnswer(worker.clone(), error.to_string()));
+            }
+        };
+        let testimony = visited.iter().find(|it| it.node.as_str() == worker.as_str());
+        let ran_at_last_write = (testimony.zip(facts.last_write))
+            .is_some_and(|(it, write)| it.has_run_for(write.seen.age(facts.moment)));
+        Ok(Account { worker: worker.clone(), provenance, contact, ran_at_last_write })
     }
 
     /// Follows [`State::BeginningEpoch`].

@@ -122,6 +122,13 @@ impl Visits {
     }
 }
 
+impl Testimony {
+    /// Whether its node's process is older than `age`.
+    pub(super) fn has_run_for(&self, age: Duration) -> bool {
+        self.running > age
+    }
+}
+
 /// A majority that meets rules 1 and 2, and has no objection from any voter.
 struct Majority<'a> {
     members: Vec<(&'a Testimony, &'a Claim)>,
@@ -210,7 +217,7 @@ impl<'a> Majority<'a> {
 
     /// Rule 3.
     fn is_spanned_by(&self, node: &Testimony) -> bool {
-        node.running > self.window || Bug::ResumeWithNoneRunning.is_planted()
+        node.has_run_for(self.window) || Bug::ResumeWithNoneRunning.is_planted()
     }
 }
 
