@@ -4,6 +4,7 @@
 //! about to stop can arrange to be told. It asks one other voter, its *witness*, for a random token. It stops Raft, so
 //! that it promises nothing more, and writes the token after all that it has promised. Then it tells the witness so.
 //! If its next life finds the token on its disk, and the witness confirms it, it goes on as if it had been paused.
+//! If both others take part it leaves no token, since its [receipt](super::receipt) alone will then do with either of them.
 //!
 //! That is safe if no other life has taken part in between, since a disk with the token has every promise of the life
 //! that wrote it. A life can come to take part in four ways, and after each the witness confirms the token to no other:
@@ -11,7 +12,8 @@
 //! - **By this token.** There is only one witness, and it confirms a token only to the first life that asks.
 //! - **By a survey.** With three seats that needs the witness's answer, and the survey's question is that same request.
 //!   Nor can the witness lose its seat meanwhile: no seat is vacant at a farewell, and the third voter is no majority.
-//! - **By its receipt.** That needs the witness's answer too, since the receipt records the farewell before the witness is told of it.
+//! - **By its receipt.** The receipt records the farewell before the witness is told of it. So that needs the witness's answer too,
+//!   or else goes [by the workers](super::recovery::go_betweens), as the token then does.
 //! - **By force,** without the witness. Its disk may be any, and need not show that there is a token. So whoever is
 //!   forced past a voter that could be a witness waits until every token has [lapsed](LIFETIME).
 //!
@@ -22,7 +24,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select_ok;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use weir_net::{Address, Request};
 
@@ -61,6 +63,17 @@ impl Request for Leave {
     const METHOD: &'static str = "log.leave";
     const CONTROL: bool = true;
     type Reply = ();
+}
+
+/// Asks a witness how long ago it issued its last token to this voter.
+#[derive(Serialize, Deserialize)]
+struct AskTokenAge(Address);
+
+impl Request for AskTokenAge {
+    const METHOD: &'static str = "log.token_age";
+    const ANY_NODE: bool = true;
+    const CONTROL: bool = true;
+    type Reply = Option<Duration>;
 }
 
 /// The question of a survey. The reply has the token of the sender's farewell, if that holds for this life.
@@ -143,6 +156,10 @@ impl Shared {
         self.serve(|witness, Leave(voter, token)| async move {
             witness.tokens.lock().note_left(&voter, token);
         });
+        self.serve(|witness, AskTokenAge(voter)| async move {
+            let (_, issued_at, _) = *witness.tokens.lock().0.get(&voter)?;
+            Some(issued_at.age(Moment::now(&witness.host)))
+        });
         // A life that keeps no receipt is a line by itself.
         self.serve(
             |witness, survey @ Survey { life, .. }| async move { witness.answer(survey, life) },
@@ -158,25 +175,34 @@ impl Shared {
         (self.standing(), token.filter(|_| !self.has_diverged()))
     }
 
+    /// A moment, and how long before that at most the farewell on its disk was begun, if the witness says.
+    pub(super) async fn start_of_farewell(&self) -> Option<(Moment, Duration)> {
+        let witness = self.storage.contents().farewell.as_ref()?.witness.clone();
+        let question = AskTokenAge(self.endpoint.address().clone());
+        let asked = Moment::now(&self.host);
+        Some((asked, self.endpoint.call(&witness, question, CALL_TIMEOUT).await.ok()??))
+    }
+
     /// Whether a farewell would hold, by this voter's log.
     pub(super) fn can_say_farewell(&self) -> bool {
         let voters = self.voters();
         self.member().is_some() && voters.seats().len() == SEATS && voters.heir().is_none()
     }
 
-    /// Stops Raft for good, and leaves word of that with a witness if there is one.
+    /// Stops Raft for good, and leaves word of that with a witness if only one other voter takes part.
     pub(super) async fn say_farewell(&self, member: &Member) -> Option<()> {
         member.raft.shutdown().await.ok()?;
         // The roster may have changed up to that moment.
         self.can_say_farewell().then_some(())?;
         let (voters, me) = (self.voters(), self.endpoint.address());
-        let asks = voters.seats().iter().filter(|voter| *voter != me).map(|witness| {
-            Box::pin(async move {
-                let token = self.endpoint.call(witness, AskToken(me.clone()), CALL_TIMEOUT).await;
-                token.ok().flatten().map(|token| (witness, token)).ok_or(())
-            })
+        let asks = voters.seats().iter().filter(|voter| *voter != me).map(async |witness| {
+            let token = self.endpoint.call(witness, AskToken(me.clone()), CALL_TIMEOUT).await;
+            Some((witness, token.ok()??))
         });
-        let ((witness, token), _) = select_ok(asks).await.ok()?;
+        let [(witness, token)] = Vec::from_iter(join_all(asks).await.into_iter().flatten())[..]
+        else {
+            return None;
+        };
         self.storage.write(Record::Farewell(Some(Farewell { witness: witness.clone(), token })));
         self.storage.flush().await;
         self.endpoint.call(witness, Leave(me.clone(), token), CALL_TIMEOUT).await.ok()

@@ -1,7 +1,8 @@
 //! The I/O of a voter's [recovery](super::recovery). It does what each state says, and decides nothing.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, atomic::Ordering};
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
 use tokio::time::{Instant, sleep};
@@ -14,7 +15,7 @@ use super::record::Record;
 use super::recovery::rollback::{Epoch, Statement, placement_of};
 use super::recovery::survey::{Adoption, Answers};
 use super::recovery::witnesses::{Testimony, VisitWorker};
-use super::recovery::{Facts, Next, Obstacle, Recovery, State};
+use super::recovery::{Facts, Next, Obstacle, Recovery, State, go_betweens};
 use super::restore::Resumption;
 use super::stakes::{AskEnd, READ_TIMEOUT};
 use super::standing::Standing;
@@ -87,12 +88,21 @@ impl Shared {
                 self.decide(|it, facts| it.surveyed(answers, facts))
             }
             State::VisitingWorkers(unspanned) => {
-                let end = self.end_of_log_at(&unspanned.best.1).await;
-                let workers = match &end {
-                    Some(end) => self.visit_workers(end, self.patience()).await,
-                    None => Vec::new(),
-                };
-                self.decide(|it, facts| it.visited(unspanned, end, &workers, facts))
+                let read = async |it: &Address| Some((it.clone(), self.end_of_log_at(it).await?));
+                let ends = join_all(unspanned.logs.iter().map(read)).await;
+                let ends = BTreeMap::from_iter(ends.into_iter().flatten());
+                let placements = Vec::from_iter(ends.values().map(placement_of));
+                let awaited = placements.iter().flat_map(|it| it.awaited());
+                let awaited = awaited.chain(ends.values().flat_map(go_betweens::of)).collect();
+                let workers = self.visit_workers(awaited, self.patience()).await;
+                self.decide(|it, facts| it.visited(unspanned, &ends, &workers, facts))
+            }
+            State::UsingToken(answers) => {
+                let end = self.end_of_log().await;
+                let began = self.start_of_farewell().await;
+                let go_betweens = end.iter().flat_map(go_betweens::of).collect();
+                let workers = self.visit_workers(go_betweens, ASK_TIMEOUT).await;
+                self.decide(|it, facts| it.used_token(answers, (end, began), &workers, facts))
             }
             State::Adopting(adoption) => {
                 self.adopt(&adoption).await?;
@@ -113,7 +123,8 @@ impl Shared {
             }
             State::Questioning(plan) => {
                 let statements = join_all(plan.members.iter().map(|it| self.question(it)));
-                let visits = self.visit_workers(&plan.start, ASK_TIMEOUT);
+                let placement = placement_of(&plan.start);
+                let visits = self.visit_workers(placement.awaited().collect(), ASK_TIMEOUT);
                 let (statements, visited, originals) =
                     join3(statements, visits, self.count_originals()).await;
                 self.decide(|it, facts| {
@@ -150,6 +161,7 @@ impl Shared {
         let (recovery, log) = (&mut *self.recovery.lock(), &*self.storage.contents());
         let facts = Facts {
             me: self.endpoint.address(),
+            visitor: self.receipts.visitor(),
             log,
             voters: log.voters().unwrap_or(&self.listed).clone(),
             acknowledged: self.storage.acknowledged(),
@@ -228,15 +240,19 @@ impl Shared {
         }
     }
 
-    /// Visits the members that a log with this `end` waits for, at the addresses that it has for them.
-    async fn visit_workers(&self, end: &Checkpoint, patience: Duration) -> Vec<Testimony> {
-        let (placement, me) = (placement_of(end), self.receipts.visitor());
+    /// Visits `members` at the addresses that a log has for them.
+    async fn visit_workers(
+        &self,
+        members: BTreeSet<&Address>,
+        patience: Duration,
+    ) -> Vec<Testimony> {
+        let me = self.receipts.visitor();
         let visit = async |worker: &Address| {
             let reply =
                 self.endpoint.call(&worker.location(), VisitWorker(me.clone()), patience).await;
             reply.ok().filter(|it| it.node.as_str() == worker.as_str())
         };
-        join_all(Vec::from_iter(placement.awaited().map(visit)))
+        join_all(Vec::from_iter(members.into_iter().map(visit)))
             .await
             .into_iter()
             .flatten()

@@ -123,6 +123,69 @@ fn a_farewell_is_not_trusted_after_a_life_that_was_forced_on_another_disk() {
     }
 }
 
+/// A worker dies too, which must not make the voter wait.
+#[test]
+fn a_clean_stop_leaves_a_receipt_that_counts_with_either_other_voter() {
+    let mut cluster = Cluster::running(65, 3, 3);
+    for dead in ["v0", "v2"] {
+        cluster.terminate("v1");
+        [dead, "w2"].iter().for_each(|node| cluster.crash(node));
+        cluster.restart_process("v1");
+        cluster.run_for(2 * SECOND);
+        assert!(cluster.takes_part("v1"));
+        cluster.converge();
+    }
+}
+
+#[test]
+fn any_two_voters_go_on_after_all_three_have_stopped_cleanly() {
+    let mut cluster = Cluster::running(66, 3, 3);
+    for back in [["v0", "v1"], ["v0", "v2"], ["v1", "v2"]] {
+        cluster.voters().iter().for_each(|voter| cluster.terminate(voter));
+        back.iter().for_each(|voter| cluster.restart_process(voter));
+        cluster.run_for(3 * SECOND);
+        assert!(back.iter().all(|voter| cluster.takes_part(voter)), "{back:?}");
+        cluster.wait_for_writes();
+        cluster.converge();
+    }
+}
+
+/// One life goes on by the token with `v2`, and another by its receipt with `v0`, in either order. If the first cannot
+/// reach `w0`, the second reaches only that.
+#[test]
+fn of_two_lives_that_follow_one_farewell_only_the_first_goes_on() {
+    for (is_token_first, is_worker_hidden) in itertools::iproduct!([true, false], [true, false]) {
+        let mut cluster = Cluster::running(67, 3, 2);
+        cluster.run_for(2 * SECOND);
+        cluster.cut("v0", "v1", false);
+        cluster.terminate("v1");
+        let (disk, machine) =
+            (cluster.disk("v1").copy(), cluster.move_to("v1", Default::default()));
+        let mut lives = [(Default::default(), "v0"), (machine, "v2")];
+        if !is_token_first {
+            lives.reverse();
+        }
+        for (nth, (machine, away)) in lives.into_iter().enumerate() {
+            cluster.kill("v1");
+            cluster.heal();
+            cluster.voters().iter().for_each(|voter| cluster.cut(voter, away, false));
+            if is_worker_hidden {
+                cluster.cut("v1", ["w0", "w1"][nth], false);
+            }
+            cluster.disk("v1").restore(&disk);
+            cluster.move_to("v1", machine);
+            cluster.restart_process("v1");
+            if nth == 0 {
+                cluster.run_until("the first go on", |it| it.takes_part("v1"));
+                cluster.run_for(2 * SECOND);
+            }
+        }
+        cluster.run_for(20 * SECOND);
+        assert!(!cluster.takes_part("v1"), "{is_token_first} {is_worker_hidden}");
+        cluster.converge();
+    }
+}
+
 /// One voter at a time is out of touch, so that tokens are needed. One voter's disk is now and then a copy of a farewell.
 #[test]
 fn farewells_survive_random_faults() {

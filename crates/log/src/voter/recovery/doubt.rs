@@ -18,6 +18,8 @@ pub enum Doubt {
     NoneRunning,
     /// The log that names the workers could not be read, or is no longer the most up to date.
     UnknownWorkers,
+    /// No [go-between](super::go_betweens) shows that no other life has followed a farewell.
+    NoGoBetween,
 }
 
 /// Why one voter does not count.
@@ -27,7 +29,6 @@ pub enum Lack {
     Receipt,
     RecentReceipt,
     Memory,
-    WitnessOfFarewell,
 }
 
 impl fmt::Display for Doubt {
@@ -44,6 +45,9 @@ impl fmt::Display for Doubt {
             Self::NoneRunning => {
                 f.write_str("no voter or worker that answers has kept running as their witness")
             }
+            Self::NoGoBetween => f.write_str(
+                "no worker that has run since a voter's clean stop rules out that it has run elsewhere",
+            ),
             Self::UnknownWorkers => f.write_str("it has yet to find out which workers to ask"),
         }
     }
@@ -56,7 +60,6 @@ impl fmt::Display for Lack {
             Self::Receipt => "has no receipt",
             Self::RecentReceipt => "has been stopped for too long",
             Self::Memory => "does not remember the time when the others stopped",
-            Self::WitnessOfFarewell => "lacks the voter that saw it stop",
         })
     }
 }

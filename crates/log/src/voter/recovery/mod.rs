@@ -6,11 +6,13 @@
 //! | A survey shows | The states that follow |
 //! |---|---|
 //! | A running majority: see [`survey`] | `Adopting`, `Admitted` |
-//! | A majority that runs or has good receipts: see [`witnesses`] | `VisitingWorkers` if none has kept running, `Resumed` |
+//! | A majority that runs or has good receipts: see [`witnesses`] | `VisitingWorkers` if the voters alone cannot show that, `Resumed` |
+//! | The witness of its farewell: see [`go_betweens`] | `UsingToken`, `Admitted` |
 //! | All the others, whose disks may be old: see [`rollback`] | `Adopting`, `Reading`, `Examining`, `LookingUp` if a worker is ahead, `Questioning`, `BeginningEpoch`, `Admitted` |
 //! | Too few voters, or none with a log | `Examining`, then `LookingUp` and `Restoring` if the workers know better, `Waiting` |
 
 mod doubt;
+pub mod go_betweens;
 pub mod heads;
 mod obstacle;
 mod proof;
@@ -24,11 +26,11 @@ use doubt::Doubt;
 use heads::{Heads, Start};
 pub use obstacle::{Obstacle, Remedy};
 use rollback::{Epoch, Plan};
-use survey::Adoption;
+use survey::{Adoption, Answers};
 use tokio::time::Instant;
 use weir_cluster::Roster;
 use weir_net::Address;
-use witnesses::{Testimony, Unspanned};
+use witnesses::{Testimony, Unspanned, Visitor};
 
 use super::contents::Contents;
 use super::receipt::LastWrite;
@@ -42,6 +44,8 @@ pub enum State {
     Surveying,
     /// It looks for a worker that has kept running, and so would know of a life that its receipt does not.
     VisitingWorkers(Unspanned),
+    /// It asks the workers whether another life has followed its farewell, which the witness has confirmed.
+    UsingToken(Answers),
     /// It takes their highest vote, and their most up-to-date log.
     Adopting(Adoption),
     /// It works out what its log adds up to, since that may have gone back.
@@ -88,6 +92,8 @@ pub struct Seating {
 /// What is true of the voter at the moment of a decision.
 pub struct Facts<'a> {
     pub me: &'a Address,
+    /// The same, in its line.
+    pub visitor: Visitor,
     pub log: &'a Contents,
     /// By its log, or else as it was started.
     pub voters: Arc<Roster>,
@@ -116,12 +122,22 @@ pub struct Recovery {
     pub doubt: Option<Doubt>,
     /// Whether the last survey has shown that no other life has taken part since its line last did.
     is_line_whole: bool,
+    /// Whether it has shown that no other life has followed its farewell, and only waits until none can.
+    is_first_since_farewell: bool,
 }
 
 impl Recovery {
     pub fn new(started: Instant, is_blank: bool) -> Self {
         let (heads, obstacle) = (Heads::new(started, is_blank), Obstacle::JustStarted);
-        Self { started, is_forced: false, heads, obstacle, doubt: None, is_line_whole: false }
+        Self {
+            started,
+            is_forced: false,
+            heads,
+            obstacle,
+            doubt: None,
+            is_line_whole: false,
+            is_first_since_farewell: false,
+        }
     }
 
     /// Has it go on without the voters that do not answer, or without what it has last found missing among the workers.

@@ -114,8 +114,12 @@ impl Recovery {
         self.is_line_whole = witnesses::are_spanned_by_a_voter(&answers, facts);
         match self.assurance(&answers) {
             Assurance::Vouched => self.go_by_survey(answers, facts),
+            _ if self.is_line_whole => facts.seat(&facts.voters).map(State::Resumed),
+            _ if self.is_first_since_farewell && facts.now - self.started >= witnesses::LAPSE => {
+                facts.seat(&facts.voters).map(State::Admitted)
+            }
             Assurance::None | Assurance::Forced if answers.is_whole => {
-                facts.seat(&answers.voters).map(|seat| self.admission(seat))
+                Ok(State::UsingToken(answers))
             }
             _ => self.try_receipts(answers, facts),
         }

@@ -9,14 +9,15 @@
 //! the first of them stopped taking part. It goes on if all this holds:
 //!
 //! 1. The window is shorter than a receipt's [lifetime](LIFETIME).
-//! 2. They all have the same voters, and no seat is vacant. Each remembers the whole window, and the witness of any farewell is among them.
+//! 2. They all have the same voters, and no seat is vacant. Each remembers the whole window. The witness of any farewell is among them,
+//!    or else a [go-between](super::go_betweens) has been running for the whole window.
 //! 3. One of them, or a worker that every epoch waits for, has been running for the whole window.
 //! 4. No node that answers has had a visit in the window from a stranger to any of them.
 //!
 //! Suppose that a stranger to one of them has taken part all the same, and take the first that did. It came in by one of four ways:
 //!
 //! - **A running majority vouched for it.** That majority has another of these voters, in a life that took part, and so was no stranger. That line noted the visit.
-//! - **By a farewell.** The same holds of the witness.
+//! - **By a farewell.** The same holds of the witness, and of the go-between.
 //! - **All the others answered.** Those may have been strangers too, but not the one that has been running. If none has, the stranger began an epoch, and
 //!   so visited every worker that it waited for.
 //! - **It passed over a voter or a worker.** Then it waited until every receipt had [lapsed](LAPSE).
@@ -24,7 +25,8 @@
 //! The first three break rule 4, and the last rule 1. So there was none, these voters have kept their promises, and this is Raft's ordinary restart.
 //! Only the lengths of times are compared, with room for clocks that run at different rates. Whatever is lost or forgotten, the voter merely recovers as usual.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::Placement;
@@ -33,7 +35,7 @@ use weir_planted::Bug;
 
 use super::doubt::{Doubt, Lack};
 use super::survey::Answers;
-use super::{Facts, Next, Recovery, State};
+use super::{Facts, Next, Recovery, State, go_betweens};
 use crate::clock::DRIFT_DIVISOR;
 use crate::voter::types::{Checkpoint, LogId};
 
@@ -127,6 +129,13 @@ impl Testimony {
     pub(super) fn has_run_for(&self, age: Duration) -> bool {
         self.running > age
     }
+
+    /// Whether its node has had a visit within `window` from the same voter as `known`, but of another line.
+    pub(super) fn has_seen_stranger(&self, known: &Visitor, window: Duration) -> bool {
+        let mut recent = self.visits.iter().filter(|(_, ago)| *ago <= window);
+        recent.any(|(it, _)| it.voter == known.voter && it.line != known.line)
+            && !Bug::OverlookStranger.is_planted()
+    }
 }
 
 /// A majority that meets rules 1 and 2, and has no objection from any voter.
@@ -136,8 +145,17 @@ struct Majority<'a> {
 }
 
 impl<'a> Majority<'a> {
-    /// The one with the shortest window.
+    /// One that has the witness of each farewell, or else one that needs go-betweens.
     fn find(answers: &'a Answers, facts: &'a Facts) -> Result<Self, Doubt> {
+        Self::shortest(answers, facts, true).or_else(|_| Self::shortest(answers, facts, false))
+    }
+
+    /// The one with the shortest window.
+    fn shortest(
+        answers: &'a Answers,
+        facts: &'a Facts,
+        needs_witnesses: bool,
+    ) -> Result<Self, Doubt> {
         let voters = &facts.voters;
         if voters.heir().is_some() {
             return Err(Doubt::VacantSeat);
@@ -179,10 +197,10 @@ impl<'a> Majority<'a> {
                     Err(lack) => lacks.push((voter.clone(), lack)),
                 }
             }
-            while let Some(at) =
-                members.iter().position(|(_, claim)| lacks_witness(claim, &members))
+            while needs_witnesses
+                && let Some(at) = members.iter().position(|(_, it)| lacks_witness(it, &members))
             {
-                lacks.push((members.remove(at).0.node.clone(), Lack::WitnessOfFarewell));
+                members.remove(at);
             }
             let it = Self { members, window };
             if it.members.len() > voters.seats().len() / 2 && it.has(facts.me) {
@@ -201,18 +219,25 @@ impl<'a> Majority<'a> {
 
     /// Rule 4.
     fn check_visits<'b>(&self, of: impl IntoIterator<Item = &'b Testimony>) -> Result<(), Doubt> {
-        let is_stranger = |Visitor { voter, line }: &Visitor| {
-            self.members.iter().any(|(it, claim)| it.node == *voter && claim.line != *line)
-        };
-        of.into_iter().try_for_each(|by| {
-            let mut recent = by.visits.iter().filter(|(_, ago)| *ago <= self.window);
-            match recent.find(|(it, _)| is_stranger(it) && !Bug::OverlookStranger.is_planted()) {
-                Some((Visitor { voter, .. }, _)) => {
-                    Err(Doubt::Stranger { voter: voter.clone(), witness: by.node.clone() })
+        for by in of {
+            for (it, claim) in &self.members {
+                let known = Visitor { voter: it.node.clone(), line: claim.line };
+                if by.has_seen_stranger(&known, self.window) {
+                    return Err(Doubt::Stranger { voter: known.voter, witness: by.node.clone() });
                 }
-                None => Ok(()),
             }
-        })
+        }
+        Ok(())
+    }
+
+    /// The members that have said farewell to a voter that is not among them.
+    fn unwitnessed(&self) -> impl Iterator<Item = &Address> {
+        let members = self.members.iter().filter(|(_, claim)| lacks_witness(claim, &self.members));
+        members.map(|(it, _)| &it.node)
+    }
+
+    fn is_spanned_by_a_member(&self) -> bool {
+        self.members.iter().any(|(it, _)| self.is_spanned_by(it))
     }
 
     /// Rule 3.
@@ -228,15 +253,16 @@ fn lacks_witness(claim: &Claim, members: &[(&Testimony, &Claim)]) -> bool {
 
 /// Whether the voters' answers meet all the rules, with no worker's.
 pub(super) fn are_spanned_by_a_voter(answers: &Answers, facts: &Facts) -> bool {
-    Majority::find(answers, facts)
-        .is_ok_and(|majority| majority.members.iter().any(|(it, _)| majority.is_spanned_by(it)))
+    Majority::shortest(answers, facts, true).is_ok_and(|it| it.is_spanned_by_a_member())
 }
 
-/// A survey that has found such a majority, none of which has been running.
+/// A survey that has found such a majority, which needs the word of a worker too.
 pub struct Unspanned {
     answers: Answers,
-    /// The last entry of that majority's most up-to-date log, and its voter. That log says which workers to ask.
-    pub best: (Option<LogId>, Address),
+    /// The last entry of that majority's most up-to-date log, and its voter.
+    best: (Option<LogId>, Address),
+    /// The voters whose logs say which workers to ask: that one, and those that lack the witness of their farewell.
+    pub logs: BTreeSet<Address>,
 }
 
 /// The workers that any log waits for if it has what `placement` follows from. It takes two changes to stop waiting for one
@@ -251,9 +277,6 @@ fn is_always_awaited(placement: &Placement, worker: &Address) -> bool {
 impl Recovery {
     /// Goes on by the receipts if it can, and otherwise as any voter does.
     pub(super) fn try_receipts(&mut self, answers: Answers, facts: &Facts) -> Next {
-        if self.is_line_whole {
-            return facts.seat(&facts.voters).map(State::Resumed);
-        }
         let majority = match Majority::find(&answers, facts) {
             Ok(majority) => majority,
             Err(doubt) => return self.go_without_receipts(doubt, answers, facts),
@@ -261,37 +284,51 @@ impl Recovery {
         let others = answers.standings.iter().filter(|it| majority.has(&it.address));
         let logs = others.map(|it| (it.last, &it.address)).chain([(facts.log.last(), facts.me)]);
         let (last, voter) = logs.max_by_key(|&(last, _)| last).expect("it has its own");
-        let best = (last, voter.clone());
-        Ok(State::VisitingWorkers(Unspanned { answers, best }))
+        let (best, logs) = ((last, voter.clone()), majority.unwitnessed().chain([voter]));
+        let logs = logs.cloned().collect();
+        Ok(State::VisitingWorkers(Unspanned { answers, best, logs }))
     }
 
-    /// Follows [`State::VisitingWorkers`]. The best log has had this `end`, and these of its `workers` have answered.
+    /// Follows [`State::VisitingWorkers`]. The logs have had these `ends`, and these of their `workers` have answered.
     pub fn visited(
         &mut self,
-        Unspanned { answers, best }: Unspanned,
-        end: Option<Checkpoint>,
+        Unspanned { answers, best, .. }: Unspanned,
+        ends: &BTreeMap<Address, Checkpoint>,
         workers: &[Testimony],
         facts: &Facts,
     ) -> Next {
         // The window has grown meanwhile.
         let outcome = Majority::find(&answers, facts).and_then(|majority| {
             let mut logs = answers.standings.iter().filter(|it| majority.has(&it.address));
+            let end = ends.get(&best.1);
             let end = end.filter(|end| Some(end.id) >= best.0 && logs.all(|it| it.last <= best.0));
             let placement = &end.ok_or(Doubt::UnknownWorkers)?.state.placement;
             majority.check_visits(workers)?;
+            for voter in majority.unwitnessed() {
+                let end = ends.get(voter).ok_or(Doubt::UnknownWorkers)?;
+                go_betweens::span(end, workers, majority.window)
+                    .then_some(())
+                    .ok_or(Doubt::NoGoBetween)?;
+            }
             let spans = |it: &Testimony| {
                 majority.is_spanned_by(it) && is_always_awaited(placement, &it.node)
             };
-            workers.iter().any(spans).then_some(()).ok_or(Doubt::NoneRunning)
+            if !majority.is_spanned_by_a_member() && !workers.iter().any(spans) {
+                return Err(Doubt::NoneRunning);
+            }
+            Ok(majority.unwitnessed().any(|voter| voter == facts.me))
         });
         match outcome {
-            Ok(()) => facts.seat(&facts.voters).map(State::Resumed),
+            Ok(false) => facts.seat(&facts.voters).map(State::Resumed),
+            Ok(true) => self.outlast_farewell(&ends[facts.me], workers, facts).map(State::Resumed),
             Err(doubt) => self.go_without_receipts(doubt, answers, facts),
         }
     }
 
     fn go_without_receipts(&mut self, doubt: Doubt, answers: Answers, facts: &Facts) -> Next {
-        self.doubt = facts.testimony.claim.is_some().then_some(doubt);
+        if facts.testimony.claim.is_some() {
+            self.doubt = Some(doubt);
+        }
         self.go_by_survey(answers, facts)
     }
 }
