@@ -37,7 +37,9 @@ pub use admin::{
     LogStatus, VoterRole, VoterStatus, drain, force_recovery, forget, forget_moved, init,
     replace_voter, shrink, status,
 };
-pub use disk::{FileDisk, LogDisk, SimulatedDisk, create_durable_directory};
+pub use disk::{
+    FileDisk, LogDisk, PARTED_PREFIX, SimulatedDisk, create_durable_directory, parted_name,
+};
 pub use draws::{BlockSize, Drawn};
 pub use enrolment::enrol;
 pub use folder_mark::{FolderMark, MarkFiles};

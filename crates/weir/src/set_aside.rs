@@ -1,4 +1,4 @@
-//! The stores that a worker keeps because they have entries which the log has lost.
+//! The stores that a worker keeps because they, or its copy of the log, have entries which the log has lost.
 //!
 //! Such a store may have the only copy of acknowledged writes. So it is flushed and renamed, never deleted, and
 //! `weir status` warns of it until an operator has moved it out of the worker's folder.
@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use weir_log::Stream;
+use weir_log::{PARTED_PREFIX, Stream, parted_name};
 use weir_net::Host;
 use weir_types::Position;
 use weir_worker::Worker;
@@ -17,14 +17,12 @@ use weir_worker::Worker;
 use crate::folder::Folder;
 use crate::node::{LOG_COPY_FOLDER, SET_ASIDE, STORE_FOLDER};
 
-const PREFIX: &str = "parted-at-";
 const COUNT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Has the next start set aside the store of `worker`, which has diverged with entries up to `head`.
 pub async fn prepare(folder: &Folder, worker: &Worker, head: Position) -> anyhow::Result<()> {
     worker.shards().save().await;
-    let mut names = (0..).map(|n| format!("{PREFIX}{}-{n}", head.0));
-    let name = names.find(|name| !folder.join(name).exists()).expect("there is no end of names");
+    let name = parted_name(&folder.join(""), head);
     tracing::warn!("starting empty; the rows that the log has lost stay in {name}");
     folder.write(SET_ASIDE, name.as_bytes())?;
     Ok(())
@@ -63,12 +61,12 @@ fn move_copy(from: &Path, to: &Path) -> io::Result<()> {
     parents.try_for_each(|parent| fs::File::open(parent)?.sync_all())
 }
 
-/// Tells the leader how many such stores `directory` has, from now until it has none.
+/// Tells the leader how many such stores `directory` has, from now on. The stream may add a copy of the log to them.
 pub fn report(host: Host, stream: Stream, directory: PathBuf) -> io::Result<()> {
     let mut stores = count(&directory)?;
     stream.report_set_aside(stores);
     tokio::spawn(async move {
-        while stores > 0 {
+        loop {
             tokio::time::sleep(COUNT_INTERVAL).await;
             let directory = directory.clone();
             stores = host.blocking(move || count(&directory)).await.unwrap_or(stores);
@@ -79,6 +77,7 @@ pub fn report(host: Host, stream: Stream, directory: PathBuf) -> io::Result<()> 
 }
 
 fn count(directory: &Path) -> io::Result<u32> {
-    let is_store = |file: fs::DirEntry| file.file_name().to_string_lossy().starts_with(PREFIX);
+    let is_store =
+        |file: fs::DirEntry| file.file_name().to_string_lossy().starts_with(PARTED_PREFIX);
     fs::read_dir(directory)?.map(|file| file.map(is_store).map(u32::from)).sum()
 }

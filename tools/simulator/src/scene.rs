@@ -185,6 +185,8 @@ pub enum Scene {
     StuckCopies,
     /// The log is not restored from the longest copy, which is of a history that was given up.
     GivenUpCopy,
+    /// A worker returns with a write that the log has lost, and that only its copy of the log has.
+    LastWriteInACopy,
     /// Nor from copies that have a gap.
     GapInCopies,
     /// While the voters run, such a gap is filled from their log.
@@ -363,6 +365,7 @@ impl Scene {
             Scene::WorkersFarApart => log_copies::far_apart(world),
             Scene::FailedCopiers => log_copies::failed_copiers(world),
             Scene::StuckCopies => log_copies::stuck_copies_hold_no_log(world),
+            Scene::LastWriteInACopy => log_copies::last_write_in_a_copy(world),
             Scene::GivenUpCopy => log_copies::given_up_copy(world),
             Scene::GapInCopies => log_copies::gap(world),
             Scene::MendedGap => log_copies::mended_gap(world),

@@ -147,6 +147,7 @@ fn a_lost_log_comes_back_from_the_workers_copies() {
         "failed-copiers",
         "stuck-copies",
         "given-up-copy",
+        "last-write-in-a-copy",
         "gap-in-copies",
         "mended-gap",
     ] {

@@ -11,6 +11,7 @@ use std::{io, ops::Range, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 use weir_net::Host;
+use weir_types::Position;
 
 use super::LogDisk;
 use crate::{FolderMark, MarkFiles};
@@ -21,6 +22,8 @@ const STRIDE_BYTES: u64 = 128 << 10;
 const _: () = assert!(SEGMENT_BYTES.is_multiple_of(STRIDE_BYTES));
 /// Zeros are written a page at a time. The kernel would keep more as one unit, and go through all of it at each fsync.
 const PAGE_BYTES: u64 = 4 << 10;
+/// How the folders are named in which a worker keeps entries that the log has lost.
+pub const PARTED_PREFIX: &str = "parted-at-";
 const SUFFIX: &str = ".log";
 /// The file that has a page for each slot.
 const WATERMARK: &str = "watermark";
@@ -139,6 +142,19 @@ impl LogDisk for FileDisk {
         .await
     }
 
+    async fn set_aside(&self, end: Position) -> io::Result<()> {
+        let directory = self.directory.clone();
+        let rename = move || {
+            let parts = directory.parent().zip(directory.file_name());
+            let (folder, name) = parts.ok_or(io::ErrorKind::InvalidInput)?;
+            let aside = folder.join(parted_name(folder, end));
+            create_durable_directory(&aside)?;
+            fs::rename(&directory, aside.join(name)).inspect_err(|_| _ = fs::remove_dir(&aside))?;
+            sync_directory(&aside).and_then(|()| sync_directory(folder))
+        };
+        self.host.blocking(rename).await
+    }
+
     async fn watermarks(&self) -> io::Result<[Vec<u8>; 2]> {
         let path = self.directory.join(WATERMARK);
         let mut first = match self.host.blocking(move || patiently(|| fs::read(&path))).await {
@@ -163,6 +179,12 @@ impl LogDisk for FileDisk {
         };
         self.host.blocking(write).await
     }
+}
+
+/// A name that is free in a worker's `folder`, for its entries up to `end`.
+pub fn parted_name(folder: &Path, end: Position) -> String {
+    let mut names = (0..).map(|n| format!("{PARTED_PREFIX}{}-{n}", end.0));
+    names.find(|name| !folder.join(name).exists()).expect("there is no end of names")
 }
 
 /// The number and the length of each segment, in order. Other entries, such as `lost+found`, are not the log's.

@@ -8,8 +8,9 @@ mod simulated;
 use std::{io, ops::Range};
 
 use async_trait::async_trait;
-pub use files::{FileDisk, create_durable_directory};
+pub use files::{FileDisk, PARTED_PREFIX, create_durable_directory, parted_name};
 pub use simulated::SimulatedDisk;
+use weir_types::Position;
 
 /// A voter's disk.
 #[async_trait]
@@ -43,6 +44,9 @@ pub trait LogDisk: Send + Sync + 'static {
 
     /// Removes a segment.
     async fn remove(&self, segment: u64) -> io::Result<()>;
+
+    /// Moves every segment to where an operator will find it, since its entries up to `end` are of a history that has ended.
+    async fn set_aside(&self, end: Position) -> io::Result<()>;
 
     /// What the two slots for watermarks hold. One that has never been written is empty, or zeros.
     async fn watermarks(&self) -> io::Result<[Vec<u8>; 2]>;

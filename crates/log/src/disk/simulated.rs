@@ -9,6 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use weir_types::Position;
 
 use super::LogDisk;
 use crate::{FolderMark, MarkFiles};
@@ -25,6 +26,7 @@ struct Contents {
     segments: BTreeMap<u64, Vec<u8>>,
     watermarks: [Vec<u8>; 2],
     marks: MarkFiles,
+    set_aside: Vec<Position>,
     random: StdRng,
     fault: Option<io::ErrorKind>,
     delay: Duration,
@@ -53,6 +55,7 @@ impl SimulatedDisk {
             segments,
             watermarks,
             marks: MarkFiles::simulated(),
+            set_aside: Vec::new(),
             random,
             fault,
             delay,
@@ -124,6 +127,11 @@ impl SimulatedDisk {
     /// Makes it full at this many bytes.
     pub fn set_capacity(&self, bytes: usize) {
         self.0.lock().capacity = Some(bytes);
+    }
+
+    /// Where each log has ended that was [set aside](LogDisk::set_aside).
+    pub fn logs_set_aside(&self) -> Vec<Position> {
+        self.0.lock().set_aside.clone()
     }
 
     /// The space in use.
@@ -219,6 +227,13 @@ impl LogDisk for SimulatedDisk {
 
     async fn remove(&self, segment: u64) -> io::Result<()> {
         self.0.lock().segments.remove(&segment);
+        Ok(())
+    }
+
+    async fn set_aside(&self, end: Position) -> io::Result<()> {
+        let contents = &mut *self.0.lock();
+        contents.segments.clear();
+        contents.set_aside.push(end);
         Ok(())
     }
 

@@ -138,6 +138,13 @@ impl LogCopy {
         self.remove_before(u64::MAX).await
     }
 
+    /// Like [`discard`](Self::discard), for a copy that ends at `end`, and may be all that is left of some writes.
+    pub(crate) async fn set_aside(&self, end: Stamp) -> io::Result<()> {
+        self.0.disk.set_aside(end.position).await?;
+        *self.0.state.lock() = State::default();
+        Ok(())
+    }
+
     async fn remove_before(&self, needed: u64) -> io::Result<()> {
         let segments = Vec::from_iter(self.0.state.lock().lengths.range(..needed).map(|it| *it.0));
         for segment in segments {

@@ -6,6 +6,8 @@
 //! when its store is to be flushed, as when all workers are stopping.
 //!
 //! Nothing of a copy is removed unless the worker has caught up with a leader. Until then it may be all that is left of the log.
+//! Nor is one removed that has entries which the log has lost. The worker then [diverges](super::parting) as if its store had them.
+//! If its store is of another history already, the copy alone is set aside.
 
 use std::io;
 use std::sync::Arc;
@@ -16,7 +18,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use weir_cluster::Stamp;
+use weir_cluster::{ClusterState, Stamp};
 use weir_net::Address;
 use weir_planted::Bug;
 use weir_types::Position;
@@ -150,14 +152,34 @@ impl Shared {
 
     /// What its copy has, unless that and the store are of two histories, as after one of them has been restored.
     fn copied(&self) -> Option<Extent> {
-        let (copy, head) = (&self.copying.as_ref()?.copy, self.window.head());
+        let head = self.window.head();
+        self.copied_along(head.position, &head.state)
+    }
+
+    /// What its copy has, if that is of one history with the `state` at `position`.
+    fn copied_along(&self, position: Position, state: &ClusterState) -> Option<Extent> {
+        let (copy, other) =
+            (&self.copying.as_ref()?.copy, Stamp { term: state.lineage.term(), position });
         let (extent, base) = (copy.extent()?, copy.base()?);
-        let agrees = match head.position {
-            at if at > extent.end().position => head.state.lineage.has(extent.end()),
-            at if at < extent.start().position => base.state.lineage.has(head.stamp()),
-            _ => extent.has(head.stamp()),
+        let agrees = match position {
+            at if at > extent.end().position => state.lineage.has(extent.end()),
+            at if at < extent.start().position => base.state.lineage.has(other),
+            _ => extent.has(other),
         };
-        (agrees && head.state.id == Some(base.cluster)).then_some(extent)
+        (agrees && state.id == Some(base.cluster)).then_some(extent)
+    }
+
+    /// Whether the head may go on to the `state` at `position`. After a crash the copy is ahead of the store, and the two
+    /// must stay of one history, since its last entries are of no use without that store.
+    pub(super) async fn may_follow(&self, position: Position, state: &ClusterState) -> bool {
+        let head = self.window.head().stamp();
+        if let Some(copying) = &self.copying
+            && state.lineage.term().epoch() != head.term.epoch()
+        {
+            copying.until_open().await;
+        }
+        self.copied().is_none_or(|it| it.end() <= head)
+            || self.copied_along(position, state).is_some()
     }
 
     fn is_copying(&self, copying: &Copying) -> bool {
@@ -337,7 +359,14 @@ impl Copier {
         if copy.bytes() == 0 || !self.stream.has_caught_up() {
             return Ok(());
         }
-        let has = |it: &Extent| self.stream.window.head().state.lineage.has(it.end());
+        let state = self.stream.window.head().state.clone();
+        if let Some((extent, base)) = copy.extent().zip(copy.base())
+            && (state.id != Some(base.cluster) || state.lineage.rules_out(extent.end()))
+        {
+            tracing::warn!("setting aside a copy of the log with entries that the log has lost");
+            return copy.set_aside(extent.end()).await;
+        }
+        let has = |it: &Extent| state.lineage.has(it.end());
         let extent = self.stream.copied().filter(has);
         let Some(extent) = extent.filter(|_| !must_yield(copy.bytes(), self.room())) else {
             return copy.discard().await;

@@ -33,7 +33,7 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Shared {
     pub(super) async fn fetch_entries(self: Arc<Self>) {
-        while !self.is_halted.load(Ordering::Relaxed) {
+        while !self.is_halted.load(Ordering::Relaxed) && !self.has_diverged() {
             self.window.make_room().await;
             self.with_parent(async |parent| {
                 if !self.fetch(&parent).await {
@@ -68,7 +68,7 @@ impl Shared {
                 && let Some(mut slots) = self.decode(head.clone(), entries).await
             {
                 self.load_guard.cut(&mut slots).await;
-                self.append(&head, slots);
+                self.append(&head, slots).await;
             }
         }
     }
@@ -124,6 +124,9 @@ impl Shared {
                     self.receive(head, entries).await && theirs >= overdue
                 }
                 Ok(Fetched::Start { position, time, state }) => {
+                    if !self.may_follow(position, &state).await {
+                        return false;
+                    }
                     tracing::info!(
                         "the log now starts at {position}; skipping from {}",
                         head.position
@@ -150,7 +153,8 @@ impl Shared {
         if entries.is_empty() {
             return true;
         }
-        self.decode(head.clone(), entries).await.is_some_and(|slots| self.append(&head, slots))
+        let Some(slots) = self.decode(head.clone(), entries).await else { return false };
+        self.append(&head, slots).await
     }
 
     async fn decode(&self, head: Arc<Step>, entries: Vec<Encoded>) -> Option<Vec<Slot>> {
@@ -163,10 +167,13 @@ impl Shared {
         Some(slots)
     }
 
-    /// Adds the `slots` that follow `head` to the window. Returns whether there were any.
-    fn append(&self, head: &Step, slots: Vec<Slot>) -> bool {
+    /// Adds the `slots` that follow `head` to the window. Returns whether there were any, and they may be followed.
+    async fn append(&self, head: &Step, slots: Vec<Slot>) -> bool {
         let catalog = head.state.catalog.version();
         let Some(last) = slots.last().map(|slot| slot.step.clone()) else { return false };
+        if !self.may_follow(last.position, &last.state).await {
+            return false;
+        }
         let head = self.move_head(last.position, &last.state, || self.window.extend(slots));
         if head.state.catalog.version() != catalog {
             // A DDL statement is waiting to hear that every worker has this.

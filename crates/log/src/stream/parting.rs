@@ -1,7 +1,7 @@
 //! How a worker that gets no proofs compares its history with the voters'.
 //!
 //! It may be ahead of a log that has gone back, and then a voter that [recovers](crate::voter) starts from its
-//! head. Or the log may have gone on without its last entries. Then it has *diverged*: it is in an epoch that
+//! head. Or the log may have gone on without its last entries, be they only in its copy of the log. Then it has *diverged*: it is in an epoch that
 //! has ended, so no proof counts for it and no worker of the present epoch deals with it. That keeps it
 //! harmless before it knows. Once the leader has told it, it also stops passing its entries on.
 

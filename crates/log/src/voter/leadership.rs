@@ -336,7 +336,8 @@ impl Leadership {
     }
 
     /// Whether a worker has entries that the log has lost, or can no longer tell from such.
-    pub async fn compare(&self, CompareHead { address, head, .. }: CompareHead) -> Option<Parting> {
+    pub async fn compare(&self, worker: CompareHead) -> Option<Parting> {
+        let (head, address) = (worker.furthest(), worker.address);
         // After this, the worker's head cannot be from a later leader, and this term has begun in the state.
         timeout(HOLD, self.proofs.begun_later(false)).await.ok()?;
         let applied = self.member.ledger.applied();

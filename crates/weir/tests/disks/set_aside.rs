@@ -1,12 +1,14 @@
 //! Stores that were set aside at different positions, none with every shard, are put back as the manual says.
 
 use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
 
 use anyhow::ensure;
 use weir_harness::{Node, wait_for};
 
 use crate::{
-    assert_notes, insert, restore_folder, snapshot_folder, wait_for_warnings_of_loss,
+    assert_notes, copy_folder, insert, restore_folder, snapshot_folder, wait_for_warnings_of_loss,
     with_lone_voter,
 };
 
@@ -45,23 +47,75 @@ fn stores_that_were_set_aside_at_different_positions_give_back_their_writes() {
         wait_for_warnings_of_loss(&cluster, nth);
     }
 
-    cluster.workers.iter_mut().chain(&mut cluster.voters).for_each(|node| node.kill().unwrap());
-    for node in [&cluster.voters[0], &cluster.workers[0]] {
-        fs::remove_dir_all(node.dir()).unwrap();
+    go_back_to_parted_stores(&mut cluster);
+    cluster.workers.iter().for_each(|worker| assert_notes(worker, 200));
+}
+
+/// The only node that has the write is the worker that was away, and only in its copy of the log.
+#[test]
+fn a_write_that_only_a_copy_of_the_log_has_is_set_aside_and_can_be_had_back() {
+    let mut cluster = with_lone_voter();
+    (0..2).for_each(|_| _ = cluster.add_worker().unwrap());
+    cluster.wait_healthy().unwrap();
+    stop(&mut cluster.workers[2]);
+    let old = copy_of_stopped(&cluster.workers[2]);
+    let first = [&cluster.voters[0], &cluster.workers[0], &cluster.workers[1]].map(copy_folder);
+    cluster.workers[2].start().unwrap();
+    cluster.wait_healthy().unwrap();
+    cluster.workers[0].connect().unwrap().batch_execute(&insert(11, 20)).unwrap();
+    assert_notes(&cluster.workers[2], 20);
+    stop(&mut cluster.workers[2]);
+    let store = cluster.workers[2].dir().join("store");
+    fs::remove_dir_all(&store).and_then(|()| fs::rename(old.join("store"), store)).unwrap();
+
+    let others = cluster.voters.iter_mut().chain(&mut cluster.workers[..2]);
+    let mut others = Vec::from_iter(others);
+    others.iter_mut().for_each(|node| node.power_off().unwrap());
+    for (node, copy) in others.into_iter().zip(first) {
+        restore_folder(node, &copy);
+        node.start().unwrap();
     }
-    for worker in &cluster.workers[1..] {
-        let mut files = fs::read_dir(worker.dir()).unwrap().flatten();
-        let aside = files.find(|it| it.file_name().to_string_lossy().starts_with("parted-at-"));
-        let store = worker.dir().join("store");
-        fs::remove_dir_all(&store).and_then(|()| fs::rename(aside.unwrap().path(), store)).unwrap();
-    }
-    cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.start().unwrap());
-    // The last idle entries may be in no copy that is left, and are given up by a force of their own.
+    force_as_advised(&cluster);
+    assert_notes(&cluster.workers[0], 10);
+    cluster.workers[2].start().unwrap();
+    wait_for_warnings_of_loss(&cluster, 1);
+
+    go_back_to_parted_stores(&mut cluster);
+    cluster.workers.iter().for_each(|worker| assert_notes(worker, 20));
+}
+
+fn copy_of_stopped(node: &Node) -> PathBuf {
+    let copy = node.dir().with_extension("old");
+    assert!(Command::new("cp").arg("-a").args([node.dir(), &copy]).status().unwrap().success());
+    copy
+}
+
+/// Forces the voters whenever `weir status` asks for that, until they have a leader.
+fn force_as_advised(cluster: &Cluster) {
     wait_for("a forced recovery", || {
-        cluster.force_most_voters()?;
-        ensure!(!cluster.status()?["leader"].is_null());
+        let status = cluster.status()?;
+        if status["advice"].to_string().contains("force-recovery") {
+            cluster.force_most_voters()?;
+        }
+        ensure!(!status["leader"].is_null(), "{status}");
         Ok(())
     })
     .unwrap();
-    cluster.workers.iter().for_each(|worker| assert_notes(worker, 200));
+}
+
+/// Steps 2 to 4 of the manual's "Recovering writes that the log has lost".
+fn go_back_to_parted_stores(cluster: &mut Cluster) {
+    cluster.workers.iter_mut().chain(&mut cluster.voters).for_each(|node| node.kill().unwrap());
+    for node in cluster.workers.iter().chain(&cluster.voters) {
+        let mut files = fs::read_dir(node.dir()).unwrap().flatten();
+        match files.find(|it| it.file_name().to_string_lossy().starts_with("parted-at-")) {
+            Some(aside) => {
+                let store = node.dir().join("store");
+                fs::remove_dir_all(&store).and_then(|()| fs::rename(aside.path(), store)).unwrap();
+            }
+            None => fs::remove_dir_all(node.dir()).unwrap(),
+        }
+    }
+    cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.start().unwrap());
+    force_as_advised(cluster);
 }

@@ -175,6 +175,44 @@ pub fn given_up_copy(world: &mut World) -> Result<String> {
     Ok(format!("the log went on from position {head}, and not from {given_up}"))
 }
 
+/// A copier crashes with a write that only its copy has, and the log is forced to go on without it.
+pub fn last_write_in_a_copy(world: &mut World) -> Result<String> {
+    let ([copier, ..], spare) = cast(world)?;
+    let absent = Name::Worker(copier);
+    execute(world, 0, "ALTER SYSTEM SET weir.give_up_after = '1h'")?;
+    world.run_for(FLUSHING);
+    let old_store = back_up(world, vec![absent]);
+    world.run_for(SYNCING);
+    let others = back_up(world, world.nodes.keys().copied().filter(|&it| it != absent).collect());
+    insert_through(world, spare, 1)?;
+    world.run_for(SYNCING);
+    lose_all_power(world);
+    let ([(_, Disk::Store(store, _))], copy) = (&old_store[..], copy_of(world, copier)) else {
+        unreachable!()
+    };
+    restore(world, others);
+    world.run_for(5000);
+    force_past(world, absent)?;
+    await_leader(world)?;
+
+    restore(world, vec![(absent, Disk::Store(store.clone(), copy.clone()))]);
+    world.run_for(10_000);
+    let parting = world.nodes[&absent].worker().context("it runs")?.stream().parting();
+    ensure!(parting.is_some() && copy.logs_set_aside().is_empty(), "its store has gone on");
+
+    // The copy turns up beside a store of the new history.
+    restore(world, vec![(absent, Disk::empty(absent, 0))]);
+    await_health(world)?;
+    insert_through(world, spare, 2)?;
+    world.run_for(FLUSHING);
+    let Disk::Store(store, _) = world.nodes[&absent].disk.backup() else { unreachable!() };
+    restore(world, vec![(absent, Disk::Store(store, copy.clone()))]);
+    world.run_for(5000);
+    expect_everywhere(world, &[2])?;
+    ensure!(copy.logs_set_aside() == [parting.context("it had")?.head], "the copy is gone");
+    Ok("the copy was kept".to_owned())
+}
+
 /// Leaves only the spare running, with a copy that starts long after the others end. Gives it, and the voters' disks from before.
 fn make_gap(world: &mut World) -> Result<(Name, Vec<(Name, Disk)>)> {
     let (copiers, spare) = cast(world)?;
