@@ -59,8 +59,8 @@ fn words_of(remedy: Remedy) -> &'static str {
         }
         Remedy::ReviveLog => {
             "Start every worker, and the log goes on from them. If one is lost, run `weir forget` on \
-             it, or else `weir force-recovery` on the voters. For a new cluster, empty the workers' \
-             folders instead."
+             it. If most have lost their folders, run `weir force-recovery` on the voters. For a new \
+             cluster, empty all the workers' folders instead."
         }
     }
 }

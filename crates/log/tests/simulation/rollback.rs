@@ -409,6 +409,26 @@ fn init_waits_for_a_worker_that_is_missing_from_a_cluster_with_no_log() {
     cluster.converge();
 }
 
+#[test]
+fn init_creates_no_cluster_beside_the_only_worker_that_has_kept_its_folder() {
+    let mut cluster = Cluster::running(40, 3, 3);
+    cluster.lose_log();
+    for worker in ["w0", "w1"] {
+        cluster.crash(worker);
+        cluster.record().saved.remove(worker);
+    }
+    cluster.mend();
+    cluster.run_for(5 * SECOND);
+    init_for(&mut cluster, 5 * SECOND);
+    for _ in 0..2 {
+        let advice = cluster.status().advice.concat();
+        assert!(advice.contains("force-recovery") && !advice.contains("weir init"), "{advice}");
+        force(&mut cluster, &["v0", "v1", "v2"]);
+        cluster.run_for(5 * SECOND);
+    }
+    cluster.converge();
+}
+
 fn init_for(cluster: &mut Cluster, time: std::time::Duration) {
     cluster.operate(async move |endpoint, voters: Vec<_>| {
         drop(tokio::time::timeout(time, weir_log::init(&endpoint, &voters, 3)).await);

@@ -28,6 +28,8 @@ pub struct Heads {
     remembered: BTreeMap<Address, Option<Stamp>>,
     /// The members that an operator has said are gone for good, unless they have spoken since.
     pub(super) forgotten: BTreeSet<Address>,
+    /// The workers whose cluster has been found to have other voters.
+    pub(super) strays: BTreeSet<Address>,
     /// What the log has. It cannot bring a worker from before its start up to date.
     own: Option<Extent>,
     /// The chains of the workers' entries that have been read.
@@ -111,10 +113,12 @@ impl Heads {
         self.started.is_some_and(|at| now - at < LISTENING)
     }
 
-    /// Whether most of the workers that speak are of a cluster. A stray folder is not enough.
+    /// Whether some worker that speaks has a cluster, of which it may have every row. A few [strays](Self::strays) are not enough.
     pub fn show_a_cluster(&mut self, now: Instant) -> bool {
         self.forget_silent(now);
-        self.latest.values().filter(|(head, _)| head.shards > 0).count() * 2 > self.latest.len()
+        let mut with_shards = self.latest.iter().filter(|(_, (head, _))| head.shards > 0);
+        with_shards.clone().count() * 2 > self.latest.len()
+            || with_shards.any(|(worker, _)| !self.strays.contains(worker))
     }
 
     /// Whether every running worker has had time to speak, and none has had shards.
@@ -397,8 +401,8 @@ impl Heads {
         start.ok()
     }
 
-    /// Whether such a voter may take a log that has this `placement`. A stray folder or two must not keep a new cluster
-    /// from being created, so that takes every member that is awaited. A few may have lost their disks too.
+    /// Whether such a voter may take a log that has this `placement`. That takes every member
+    /// that is awaited, and most of them with their folders. Otherwise the operator may have meant to create a new cluster.
     pub(super) fn allow_revival(&mut self, placement: &Placement) -> bool {
         let with_shards = self.latest.iter().filter(|(_, (head, _))| head.shards > 0);
         let with_shards = BTreeSet::from_iter(with_shards.map(|(it, _)| it.id())).len();

@@ -123,10 +123,11 @@ impl Recovery {
                 self.heads.examined = (!is_newer).then(|| stamp(end.id)).or(self.heads.examined);
                 is_newer
             }
-            Goal::Revive => {
-                end.voters.seat_of(facts.me).is_some()
-                    && (self.heads.allow_revival(&end.state.placement) || self.is_forced)
+            Goal::Revive if end.voters.seat_of(facts.me).is_none() => {
+                self.heads.strays.insert(worker.clone());
+                false
             }
+            Goal::Revive => self.heads.allow_revival(&end.state.placement) || self.is_forced,
             Goal::Guard(seating, _) => {
                 self.heads.check_all_spoke(&end.state.placement)?;
                 return Ok(self.plan(seating, end.clone(), Some(resumption)));
