@@ -21,7 +21,7 @@ const COUNT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Has the next start set aside the store of `worker`, which has diverged with entries up to `head`.
 pub async fn prepare(folder: &Folder, worker: &Worker, head: Position) -> anyhow::Result<()> {
-    worker.shards().save().await;
+    tokio::join!(biased; worker.shards().save(), worker.stream().await_own_copy());
     let name = parted_name(&folder.join(""), head);
     tracing::warn!("starting empty; the rows that the log has lost stay in {name}");
     folder.write(SET_ASIDE, name.as_bytes())?;

@@ -14,6 +14,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use weir_cluster::{Stamp, Term};
@@ -201,7 +202,7 @@ impl FolderMark {
     pub async fn stop(&self, host: &Host, stream: &Stream, save: impl Future<Output = ()>) {
         self.note_contact(stream);
         let contact = self.known.lock().last_contact;
-        save.await;
+        join(save, stream.await_own_copy()).await;
         if let Some(contact) = contact
             && let Err(error) = self.write(host, CLEAN_STOP, contact.to_text()).await
         {

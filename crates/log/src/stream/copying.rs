@@ -3,7 +3,7 @@
 //! Entries come from the window, as the bytes that arrived. Only those that have left it are fetched from a voter.
 //!
 //! A worker copies while it is one of the [`copiers`]. So does any other for a while, if none of those has its position
-//! when its store is to be flushed, as when all workers are stopping.
+//! when its store is to be flushed. So does every worker that stops, or sets its store aside.
 //!
 //! Nothing of a copy is removed unless the worker has caught up with a leader. Until then it may be all that is left of the log.
 //! Nor is one removed that has entries which the log has lost. The worker then [diverges](super::parting) as if its store had them.
@@ -35,6 +35,10 @@ const SYNC_INTERVAL: Duration = Duration::from_millis(100);
 const COPY_WAIT: Duration = Duration::from_millis(500);
 /// How long a worker goes on copying for its own sake. That covers its next flush.
 const VOLUNTEERING: Duration = Duration::from_secs(20);
+/// How long a worker that stops waits for its own copy.
+const STOP_WAIT: Duration = Duration::from_millis(1500);
+/// A new copy begins with at most this much of the window, which a disk takes well within that wait.
+const FIRST_BYTES: usize = 32 << 20;
 /// A copy that has not been appended to for this long does not hold up the voters' cut.
 const STALLED: Duration = Duration::from_secs(5);
 
@@ -68,6 +72,7 @@ struct Notes {
     /// The last entry that some copy is known to have.
     confirmed: Stamp,
     volunteers_until: Option<Instant>,
+    is_stopping: bool,
     /// A voter's base or a little less, until the copy has been brought in line with it.
     cut: Option<Checkpoint>,
 }
@@ -116,6 +121,18 @@ impl Stream {
         let confirmed = &mut copying.notes.lock().confirmed;
         *confirmed = if is_copied { wanted.max(*confirmed) } else { *confirmed };
         is_copied
+    }
+
+    /// Has this worker's own copy reach its head, before it stops. If it has none, that begins as early as the window allows.
+    ///
+    /// The copiers' disks may go back with the voters'. Only such copies can then bring the stores of the other workers level.
+    pub async fn await_own_copy(&self) {
+        let (shared, head) = (&self.0, self.head().outline());
+        if let Some(copying) = shared.copying.as_ref().filter(|_| head.state.placement.is_placed())
+        {
+            copying.notes.lock().is_stopping = true;
+            let _ = timeout(STOP_WAIT, shared.until_copied_or_stuck(head.stamp())).await;
+        }
     }
 }
 
@@ -195,6 +212,10 @@ impl Shared {
     }
 
     async fn until_copied_here(&self, wanted: Stamp) -> bool {
+        timeout(COPY_WAIT, self.until_copied_or_stuck(wanted)).await.unwrap_or(false)
+    }
+
+    async fn until_copied_or_stuck(&self, wanted: Stamp) -> bool {
         let Some(copying) = &self.copying else { return false };
         let mut status = copying.status.subscribe();
         let has_it = || self.copied().is_some_and(|extent| extent.end() >= wanted);
@@ -203,8 +224,7 @@ impl Shared {
             *awaited = wanted.position.max(*awaited);
             copying.is_awaited.notify_one();
         }
-        let ended = async { drop(status.wait_for(|status| status.is_stuck || has_it()).await) };
-        let _ = timeout(COPY_WAIT, ended).await;
+        drop(status.wait_for(|status| status.is_stuck || has_it()).await);
         has_it()
     }
 
@@ -385,16 +405,21 @@ impl Copier {
     /// Makes one append, or waits a moment.
     async fn extend(&mut self) -> io::Result<()> {
         let (stream, copying) = (self.stream.clone(), self.copying.clone());
-        let (copy, is_copying) = (&copying.copy, stream.is_copying(&copying));
+        let (copy, is_stopping) = (&copying.copy, copying.notes.lock().is_stopping);
+        let is_copying = is_stopping || (stream.is_copying(&copying) && !stream.has_diverged());
         let has_room = |more: usize| may_grow_to(copy.bytes() + more as u64, self.room());
         match copy.extent() {
-            _ if !is_copying || stream.has_diverged() => {}
+            _ if !is_copying => {}
             _ if !has_room(1) => self.note_no_room(),
             None => {
-                // Another copy leads up to the one, and no shard needs what is before the other.
-                let wanted = copying.notes.lock().confirmed.max(self.last_cut);
-                let window = stream.window.extent();
-                let start = window.map(|it| if it.has(wanted) { wanted } else { it.start() });
+                // Another copy leads up to the one, which is enough for a flush. No shard needs what is before the other.
+                let is_for_flush = !is_stopping && !stream.is_copier();
+                let confirmed = Some(copying.notes.lock().confirmed).filter(|_| is_for_flush);
+                let wanted = confirmed.unwrap_or_default().max(self.last_cut);
+                let start = match stream.window.extent() {
+                    Some(window) if window.has(wanted) => Some(wanted),
+                    _ => stream.window.start_within(FIRST_BYTES),
+                };
                 if let Some(base) = start.and_then(|start| stream.window.checkpoint_at(start)) {
                     self.coverage = Coverage::new(Instant::now());
                     copy.begin(base).await?;

@@ -222,6 +222,18 @@ impl Window {
         Some(Extent::new(first.step.position, steps.head().position, term_at))
     }
 
+    /// The earliest stamp that is followed by at most so many `bytes` of entries, from where there is a cluster.
+    pub fn start_within(&self, mut bytes: usize) -> Option<Stamp> {
+        let steps = self.steps.borrow();
+        let mut start = None;
+        for slot in steps.slots.iter().rev().take_while(|it| it.step.state.id.is_some()) {
+            start = Some(slot.step.stamp());
+            let Some(left) = bytes.checked_sub(slot.encoded.size()) else { break };
+            bytes = left;
+        }
+        start
+    }
+
     /// What the log adds up to at `stamp`, if that is held.
     pub fn checkpoint_at(&self, stamp: Stamp) -> Option<Checkpoint> {
         let step = self.at(stamp.position).filter(|step| step.stamp() == stamp)?;

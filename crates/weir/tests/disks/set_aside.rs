@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::ensure;
-use weir_harness::{Node, wait_for};
+use weir_harness::{Cluster, Node, Options, wait_for};
 
 use crate::{
-    assert_notes, copy_folder, insert, restore_folder, snapshot_folder, wait_for_warnings_of_loss,
-    with_lone_voter,
+    NOTES, WEIR, assert_notes, copy_folder, insert, restore_folder, snapshot_folder,
+    wait_for_warnings_of_loss, with_lone_voter,
 };
 
 fn stop(node: &mut Node) {
@@ -22,24 +22,12 @@ fn stores_that_were_set_aside_at_different_positions_give_back_their_writes() {
     let snapshots = [(&cluster.voters[0], "log/original"), (&cluster.workers[0], "original")]
         .map(|(node, mark)| snapshot_folder(node, mark));
     (0..4).for_each(|_| _ = cluster.add_worker().unwrap());
-    wait_for("the shards to be spread", || {
-        let status = cluster.status()?;
-        let workers = status["cluster"]["workers"].as_array().map_or(0, Vec::len);
-        ensure!(status["healthy"] == true && status["cluster"]["moving_shards"] == 0, "{status}");
-        ensure!(workers == 5, "{status}");
-        Ok(())
-    })
-    .unwrap();
+    await_spread(&cluster);
     cluster.workers[0].connect().unwrap().batch_execute(&insert(11, 200)).unwrap();
     cluster.workers.iter().for_each(|worker| assert_notes(worker, 200));
     cluster.workers[1..].iter_mut().for_each(stop);
 
-    let mut old = [&mut cluster.voters[0], &mut cluster.workers[0]];
-    old.iter_mut().for_each(|node| node.kill().unwrap());
-    for (node, snapshot) in old.into_iter().zip(snapshots) {
-        restore_folder(node, &snapshot);
-        node.start().unwrap();
-    }
+    restore_all(vec![&mut cluster.voters[0], &mut cluster.workers[0]], snapshots.into());
     assert_notes(&cluster.workers[0], 10);
     // One at a time, so that none fetches entries from another.
     for nth in 1..=4 {
@@ -69,12 +57,7 @@ fn a_write_that_only_a_copy_of_the_log_has_is_set_aside_and_can_be_had_back() {
     fs::remove_dir_all(&store).and_then(|()| fs::rename(old.join("store"), store)).unwrap();
 
     let others = cluster.voters.iter_mut().chain(&mut cluster.workers[..2]);
-    let mut others = Vec::from_iter(others);
-    others.iter_mut().for_each(|node| node.power_off().unwrap());
-    for (node, copy) in others.into_iter().zip(first) {
-        restore_folder(node, &copy);
-        node.start().unwrap();
-    }
+    restore_all(others.collect(), first.into());
     force_as_advised(&cluster);
     assert_notes(&cluster.workers[0], 10);
     cluster.workers[2].start().unwrap();
@@ -118,4 +101,53 @@ fn go_back_to_parted_stores(cluster: &mut Cluster) {
     }
     cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.start().unwrap());
     force_as_advised(cluster);
+}
+
+/// Only the three first workers keep copies of the log. The two of one zone have every shard, and stop in turn.
+#[test]
+fn stores_of_workers_that_kept_no_copy_of_the_log_give_back_their_writes() {
+    let options = Options { voters: 1, zones: 3, ..Options::new(WEIR) };
+    let mut cluster = Cluster::start(options).unwrap();
+    cluster.workers[0].connect().unwrap().batch_execute(NOTES).unwrap();
+    (0..3).for_each(|_| _ = cluster.add_worker().unwrap());
+    await_spread(&cluster);
+    let zone = cluster.workers[2].zone().map(str::to_owned);
+    let is_absent =
+        |node: &Node| node.name().starts_with("worker") && node.zone() == zone.as_deref();
+    let others = cluster.voters.iter().chain(&cluster.workers).filter(|it| !is_absent(it));
+    let copies = Vec::from_iter(others.map(copy_folder));
+    for (last, count) in [(2, 100), (5, 200)] {
+        cluster.workers[0].connect().unwrap().batch_execute(&insert(count - 99, count)).unwrap();
+        assert_notes(&cluster.workers[last], count.into());
+        stop(&mut cluster.workers[last]);
+    }
+
+    let others = cluster.voters.iter_mut().chain(&mut cluster.workers);
+    restore_all(others.filter(|it| !is_absent(it)).collect(), copies);
+    force_as_advised(&cluster);
+    for (nth, worker) in (1..).zip([2, 5]) {
+        cluster.workers[worker].start().unwrap();
+        wait_for_warnings_of_loss(&cluster, nth);
+    }
+    go_back_to_parted_stores(&mut cluster);
+    cluster.workers.iter().for_each(|worker| assert_notes(worker, 200));
+}
+
+fn restore_all(mut nodes: Vec<&mut Node>, copies: Vec<PathBuf>) {
+    nodes.iter_mut().for_each(|node| node.power_off().unwrap());
+    for (node, copy) in nodes.into_iter().zip(copies) {
+        restore_folder(node, &copy);
+        node.start().unwrap();
+    }
+}
+
+fn await_spread(cluster: &Cluster) {
+    wait_for("the shards to be spread", || {
+        let status = cluster.status()?;
+        let workers = status["cluster"]["workers"].as_array().map_or(0, Vec::len);
+        ensure!(status["healthy"] == true && status["cluster"]["moving_shards"] == 0, "{status}");
+        ensure!(workers == cluster.workers.len(), "{status}");
+        Ok(())
+    })
+    .unwrap();
 }
