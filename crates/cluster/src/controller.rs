@@ -10,6 +10,7 @@ use std::time::Duration;
 use weir_net::Address;
 use weir_types::{Position, ShardId};
 
+use crate::ailing::Ailing;
 use crate::arrivals::Arrivals;
 use crate::layout::Layout;
 use crate::news_quorum::{Hearing, QuorumChanges};
@@ -62,6 +63,7 @@ pub struct Controller {
     roll: Roll,
     quorum: QuorumChanges,
     arrivals: Arrivals,
+    ailing: Ailing,
     /// Oldest first, and reaching just past [`STRAGGLING`].
     marks: VecDeque<Mark>,
     /// The placement's version and the lost workers when the layout last needed no change.
@@ -81,6 +83,7 @@ impl Controller {
             roll: Roll::default(),
             quorum: QuorumChanges::default(),
             arrivals: Arrivals::default(),
+            ailing: Ailing::default(),
             marks: VecDeque::new(),
             settled: None,
             next_adjustment: now,
@@ -136,6 +139,8 @@ impl Controller {
         self.arrivals.observe(placement, now);
         state.id?;
         self.retention.observe(placement, &self.reports, state.settings.give_up_after, now);
+        let pace = (committed, self.should_slow_writers());
+        let ailing = self.ailing.review(state, &self.reports, pace, now);
         if let Some(heir) = state.voters.heir() {
             return Some(Command::Seat(heir.clone()));
         }
@@ -144,13 +149,14 @@ impl Controller {
         }
 
         // Each kind of decision waits for the one before to be in the placement that it sees.
-        let lost = self.lost(state, now);
+        let mut lost = self.lost(state, now);
         let hearing = Hearing { reports: &self.reports, forgotten: &self.forgotten, now };
         let mut adjustments = match self.quorum.revise(state, &hearing) {
             None if state.news_quorum.is_none() => self.roll.revise(placement, &self.reports, now),
             revised => Vec::from_iter(revised.map(Adjustment::NewsQuorum)),
         };
         adjustments.extend(self.membership(state, &lost, now));
+        lost.extend(ailing);
         adjustments.extend(self.arrivals.admit(state, &self.reports, now));
         adjustments.extend(self.capacities(state, now));
         if adjustments.is_empty() {
@@ -216,7 +222,7 @@ impl Controller {
         self.marks.iter().rev().find(|mark| mark.at + age <= now)
     }
 
-    /// The workers whose shards should go to others.
+    /// The silent workers whose shards should go to others.
     fn lost(&self, state: &ClusterState, now: Duration) -> BTreeSet<WorkerId> {
         let workers = &state.placement.workers;
         let patience = state.settings.give_up_after.max(SILENCE);

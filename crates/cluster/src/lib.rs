@@ -8,6 +8,7 @@
 //! The controller marks workers down and up, moves and splits shards, records whose disk is full, and says
 //! how much of the log may go and when writers must wait. The fan-out tree enters each zone about once.
 
+mod ailing;
 mod arrivals;
 mod controller;
 mod course;

@@ -324,6 +324,11 @@ impl Placement {
         known.min_by_key(|&(_, bytes)| bytes)
     }
 
+    /// Whether `worker` is to keep none of its shards.
+    pub(crate) fn has_only_leaving_replicas(&self, worker: WorkerId) -> bool {
+        self.shards().flat_map(|(_, all)| all).all(|it| it.worker != worker || it.leaving)
+    }
+
     /// The shards that `worker` is to hold, in order.
     pub fn shards_of(&self, worker: WorkerId) -> impl Iterator<Item = ShardId> {
         let held = move |replicas: &[Replica]| replicas.iter().any(|r| r.worker == worker);

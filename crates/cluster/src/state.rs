@@ -91,7 +91,7 @@ pub struct ClusterState {
 pub struct Settings {
     /// How stale a read may be, unless its connection says otherwise.
     pub max_staleness: Duration,
-    /// How long a worker may stay silent before its shards go to others.
+    /// How long a worker may stay down before its shards go to others.
     pub give_up_after: Duration,
     /// The most rows of its table that the backfill of an index may cover in a second.
     pub max_backfill_rate: Option<NonZeroU32>,

@@ -1,5 +1,6 @@
 //! The controller and the placement, driven through pretend workers.
 
+mod ailing;
 mod copies;
 mod moves;
 mod news_quorum;

@@ -25,6 +25,8 @@ pub struct Worker {
     pub is_small: bool,
     /// It reports, but applies nothing.
     pub stuck: bool,
+    /// It is this many entries behind.
+    pub lag: u64,
     /// It applies, but no flush ends.
     pub stalled: bool,
     pub connectivity: Connectivity,
@@ -152,7 +154,11 @@ impl Rig {
         self.committed = self.committed.next();
         for (address, worker) in self.workers.iter_mut().filter(|(_, worker)| !worker.silent) {
             if !worker.stuck {
-                worker.follow(address, &self.state.placement, self.committed);
+                worker.follow(
+                    address,
+                    &self.state.placement,
+                    Position(self.committed.0 - worker.lag),
+                );
             }
             let (address, zone, progress) =
                 (address.clone(), worker.zone.clone(), worker.progress.clone());
