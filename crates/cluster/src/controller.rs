@@ -14,11 +14,13 @@ use crate::ailing::Ailing;
 use crate::arrivals::Arrivals;
 use crate::layout::Layout;
 use crate::news_quorum::{Hearing, QuorumChanges};
+use crate::placement::FORMAT_OF_FORGETTING;
 use crate::report::{Reports, SILENCE};
 use crate::retention::Retention;
 use crate::roll::{Roll, heard_by_introduced};
 use crate::{
-    Adjustment, ClusterState, Command, Connectivity, Placement, Replica, Report, Status, WorkerId,
+    Adjustment, ClusterState, Command, Connectivity, Member, Placement, Replica, Report, Status,
+    WorkerId,
 };
 
 /// How long a worker keeps its locks on relations once it is silent, or marked down. It stays a member for as long.
@@ -57,7 +59,7 @@ struct Mark {
 pub struct Controller {
     reports: Reports,
     voter_capacities: BTreeMap<Address, u64>,
-    /// The workers that an operator has said are gone for good, unless they have reported since.
+    /// The workers that an operator has said are gone for good, unless they have reported since. The log comes to say so too.
     forgotten: BTreeSet<Address>,
     retention: Retention,
     roll: Roll,
@@ -98,7 +100,6 @@ impl Controller {
 
     /// Takes in a worker's report.
     pub fn observe(&mut self, report: Report, now: Duration) {
-        self.forgotten.remove(&report.address);
         self.reports.insert(report, now);
     }
 
@@ -137,6 +138,7 @@ impl Controller {
         self.mark(placement, committed, now);
         self.reports.prune(placement, now);
         self.arrivals.observe(placement, now);
+        self.recall_forgotten(placement, now);
         state.id?;
         self.retention.observe(placement, &self.reports, state.settings.give_up_after, now);
         let pace = (committed, self.should_slow_writers());
@@ -194,6 +196,13 @@ impl Controller {
         Status::new(state, &self.reports, committed, expected, self.retention.cut(), now)
     }
 
+    /// Takes over those that the log has forgotten. The word counts for no worker that reports.
+    fn recall_forgotten(&mut self, placement: &Placement, now: Duration) {
+        let logged = placement.workers.values().filter(|it| it.is_forgotten).map(|it| &it.address);
+        self.forgotten.extend(logged.cloned());
+        self.forgotten.retain(|it| self.reports.recent(it, now).is_none());
+    }
+
     fn mark(&mut self, placement: &Placement, committed: Position, now: Duration) {
         let pause = self.marks.back().map_or(Duration::ZERO, |last| now.saturating_sub(last.at));
         if pause > STALL {
@@ -226,22 +235,29 @@ impl Controller {
     fn lost(&self, state: &ClusterState, now: Duration) -> BTreeSet<WorkerId> {
         let workers = &state.placement.workers;
         let patience = state.settings.give_up_after.max(SILENCE);
-        let lost: BTreeSet<WorkerId> = workers
-            .iter()
-            .filter(|(_, member)| {
-                let patience =
-                    if self.forgotten.contains(&member.address) { SILENCE } else { patience };
-                !member.up && self.reports.silence(&member.address, now) >= patience
-            })
-            .map(|(&worker, _)| worker)
-            .collect();
+        let is_lost = |member: &Member, patience| {
+            !member.up && self.reports.silence(&member.address, now) >= patience
+        };
+        let (mut forgotten, mut lost) = (BTreeSet::new(), BTreeSet::new());
+        for (&worker, member) in workers {
+            if member.is_forgotten
+                || (self.forgotten.contains(&member.address) && is_lost(member, SILENCE))
+            {
+                forgotten.insert(worker);
+            } else if is_lost(member, patience) {
+                lost.insert(worker);
+            }
+        }
+        let members = workers.len() - forgotten.len();
         // When most are away the cause is common and will pass; the rest could not hold it all.
-        // Members that died before they held their share are no sign of that.
+        // Members that died before they held their share are no sign of that, nor are those that are gone for good.
         let placement = &state.placement;
         let has_lost_most_replicas = || {
             let wanted = placement.attained_replication();
             let left = placement.shards().map(|(_, replicas)| {
-                let left = replicas.iter().filter(|r| r.serving && !lost.contains(&r.worker));
+                let left = replicas.iter().filter(|r| {
+                    r.serving && !lost.contains(&r.worker) && !forgotten.contains(&r.worker)
+                });
                 left.take(wanted).count()
             });
             left.sum::<usize>() * 2 < wanted * usize::from(placement.shard_count())
@@ -255,12 +271,12 @@ impl Controller {
             let has_share = |worker: &&WorkerId| {
                 served.get(worker).copied().unwrap_or(0) * served.len() * 2 >= all
             };
-            lost.iter().filter(has_share).count() > workers.len() - lost.len()
+            lost.iter().filter(has_share).count() > members - lost.len()
         };
         // The first test follows from the second, and spares a look at every shard.
         let is_common =
-            lost.len() * 2 > workers.len() && has_lost_most_workers() && has_lost_most_replicas();
-        if is_common { BTreeSet::new() } else { lost }
+            lost.len() * 2 > members && has_lost_most_workers() && has_lost_most_replicas();
+        if is_common { forgotten } else { &forgotten | &lost }
     }
 
     fn membership(
@@ -299,7 +315,16 @@ impl Controller {
             let has_left = member.draining && !had_sessions;
             let keeps_locks =
                 had_sessions && self.reports.silence(&member.address, now) < RELATION_LEASE;
-            if member.up && (away || applied.is_some_and(|applied| applied < straggling)) {
+            let is_forgotten = self.forgotten.contains(&member.address);
+            if member.is_forgotten && report.is_some() {
+                adjustments.push(Adjustment::Forgotten(worker, false));
+            } else if is_forgotten
+                && silent
+                && !(member.up || member.is_forgotten)
+                && state.format >= FORMAT_OF_FORGETTING
+            {
+                adjustments.push(Adjustment::Forgotten(worker, true));
+            } else if member.up && (away || applied.is_some_and(|applied| applied < straggling)) {
                 adjustments.push(Adjustment::Down(worker));
             } else if !member.up && !away && report.is_some_and(is_fit) {
                 adjustments.push(Adjustment::Up(worker));

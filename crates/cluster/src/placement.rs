@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
+use weir_format::Version;
 use weir_net::Address;
 use weir_types::{Error, Key, Position, Result, ShardId, SqlState};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -21,6 +22,9 @@ const REPLICATION: usize = 3;
 const MAX_SHARDS: u16 = 1 << 14;
 /// With fewer, one replica more or less would be over a sixth of what a worker holds. A new cluster has twice as many.
 const MIN_SHARDS_PER_WORKER: usize = 2;
+
+/// The first format in which the log records who is [forgotten](Member::is_forgotten).
+pub(crate) const FORMAT_OF_FORGETTING: Version = Version(5);
 
 /// Names a member. A worker that leaves and joins again gets a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -65,6 +69,16 @@ pub struct Member {
     /// How often its address has changed.
     #[serde(default, with = "weir_format::Since::<4>")]
     pub moves: u32,
+    /// Whether an operator has said that its disk is gone for good. It keeps its replicas until they are replaced, in case
+    /// it returns after all, but nothing waits for it or counts on it.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub is_forgotten: bool,
+}
+
+impl Member {
+    fn stays(&self) -> bool {
+        !self.draining && !self.is_forgotten
+    }
 }
 
 /// One worker's part in one shard.
@@ -108,6 +122,8 @@ pub enum Adjustment {
     Split,
     /// Replaces the workers of which half must hear of news.
     NewsQuorum(NewsQuorum),
+    /// Records whether a member that is down is [forgotten](Member::is_forgotten).
+    Forgotten(WorkerId, bool),
 }
 
 /// Members and shards.
@@ -171,8 +187,23 @@ impl Placement {
         !self.shards.is_empty()
     }
 
-    /// How many replicas each shard should have.
+    /// How many replicas each shard should have. A member that has been given up on is no reason for more.
     pub fn replication(&self) -> usize {
+        if self.attained >= REPLICATION {
+            return self.attained;
+        }
+        let is_given_up = |worker| {
+            self.shards_of(worker).next().is_some() && self.has_only_leaving_replicas(worker)
+        };
+        let counted = self
+            .workers
+            .iter()
+            .filter(|&(&worker, it)| it.stays() && (it.up || !is_given_up(worker)));
+        counted.take(REPLICATION).count().max(self.attained).max(1)
+    }
+
+    /// The most that the members allow.
+    fn attainable_replication(&self) -> usize {
         self.staying().take(REPLICATION).count().max(self.attained).max(1)
     }
 
@@ -201,7 +232,7 @@ impl Placement {
     }
 
     fn staying(&self) -> impl Iterator<Item = &Member> {
-        self.workers.values().filter(|member| !member.draining)
+        self.workers.values().filter(|member| member.stays())
     }
 
     /// The member at an address. A process that has a member's id, but not its location, is no member.
@@ -241,6 +272,11 @@ impl Placement {
     /// Whether `worker` is a member, and up.
     pub fn is_up(&self, worker: WorkerId) -> bool {
         self.workers.get(&worker).is_some_and(|member| member.up)
+    }
+
+    /// Whether the member at `address` is [forgotten](Member::is_forgotten).
+    pub fn has_forgotten(&self, address: &Address) -> bool {
+        self.worker_at(address).is_some_and(|worker| self.workers[&worker].is_forgotten)
     }
 
     /// The workers that are up, from the top of the fan-out tree to its bottom.
@@ -444,7 +480,7 @@ impl Placement {
         }
     }
 
-    pub(crate) fn adjust(&mut self, adjustments: &[Adjustment]) {
+    pub(crate) fn adjust(&mut self, adjustments: &[Adjustment], format: Version) {
         self.version += 1;
         self.homes = Homes::default();
         let earlier_tree = self.tree.clone();
@@ -453,6 +489,7 @@ impl Placement {
                 Adjustment::Join(address, zone) => self.join(address, zone, false),
                 Adjustment::JoinDrained(address, zone) => self.join(address, zone, true),
                 Adjustment::Up(worker) => self.set_up(*worker, true),
+                Adjustment::Forgotten(worker, is) => self.member_mut(*worker).is_forgotten = *is,
                 Adjustment::Down(worker) => self.set_up(*worker, false),
                 Adjustment::DiskFull(worker, full) => self.member_mut(*worker).disk_full = *full,
                 Adjustment::Attend(worker, now) => self.member_mut(*worker).attendance = *now,
@@ -468,25 +505,30 @@ impl Placement {
                 }
                 Adjustment::Place(shards) => {
                     self.shards = shards.iter().map(|replicas| replicas[..].into()).collect();
-                    shards.iter().for_each(|replicas| self.attain(replicas));
+                    shards.iter().for_each(|replicas| self.attain(replicas, format));
                 }
                 // The state has it, and the placement only its version.
                 Adjustment::NewsQuorum(_) => {}
                 Adjustment::Split => self.shards.extend_from_within(..),
                 Adjustment::Assign(shard, replicas) => {
                     self.shards[usize::from(shard.0)] = replicas[..].into();
-                    self.attain(replicas);
+                    self.attain(replicas, format);
                 }
             }
         }
         if !Arc::ptr_eq(&self.tree, &earlier_tree) {
             Arc::make_mut(&mut self.tree).rewire();
+            if format >= FORMAT_OF_FORGETTING && self.attained < self.attainable_replication() {
+                self.shards.clone().iter().for_each(|replicas| self.attain(replicas, format));
+            }
         }
     }
 
-    fn attain(&mut self, replicas: &[Replica]) {
-        let serving = replicas.iter().filter(|replica| replica.serving).count();
-        self.attained = self.attained.max(serving.min(self.replication()));
+    /// A replica that is down may have been lost, and the others be its replacements. Release 0.4 counted it.
+    fn attain(&mut self, replicas: &[Replica], format: Version) {
+        let counts = |it: &Replica| format < FORMAT_OF_FORGETTING || self.is_up(it.worker);
+        let serving = replicas.iter().filter(|replica| replica.serving && counts(replica)).count();
+        self.attained = self.attained.max(serving.min(self.attainable_replication()));
     }
 
     fn set_up(&mut self, worker: WorkerId, up: bool) {
@@ -528,6 +570,7 @@ impl Placement {
                 false => Attendance::Introduced,
             },
             moves: 0,
+            is_forgotten: false,
         };
         self.workers.insert(WorkerId(self.next_worker), member);
         self.next_worker += 1;

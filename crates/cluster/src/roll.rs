@@ -224,13 +224,13 @@ impl ClusterState {
 }
 
 impl Placement {
-    /// The members that a new epoch waits for: all but those that have been drained or given up on, and have no shard left.
+    /// The members that a new epoch waits for: all but those that have been drained or given up on, and have no shard left, and those that are forgotten.
     pub fn awaited(&self) -> impl Iterator<Item = &Address> {
         let members = self
             .workers
             .iter()
             .filter(|(id, it)| (it.up && !it.draining) || self.shards_of(**id).next().is_some());
-        members.map(|(_, it)| &it.address)
+        members.filter(|(_, it)| !it.is_forgotten).map(|(_, it)| &it.address)
     }
 
     /// Whether the members wait for half of them to hear of a new epoch.

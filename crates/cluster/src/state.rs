@@ -394,7 +394,7 @@ impl ClusterState {
 
     fn adjust(&mut self, adjustments: &[Adjustment]) {
         let placement = Arc::make_mut(&mut self.placement);
-        placement.adjust(adjustments);
+        placement.adjust(adjustments, self.format);
         for adjustment in adjustments {
             if let Adjustment::NewsQuorum(quorum) = adjustment {
                 self.news_quorum = Some(quorum.clone().into());

@@ -74,6 +74,9 @@ pub struct WorkerStatus {
     pub serving: usize,
     /// How many shards it is copying.
     pub copying: usize,
+    /// Whether an operator has said that its disk is gone for good.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub forgotten: bool,
 }
 
 impl WorkerStatus {
@@ -200,6 +203,11 @@ impl Status {
                 None if member.draining
                     && reports.had_sessions(address)
                     && placement.shards_of(worker).next().is_none() => {}
+                None if member.is_forgotten => {
+                    self.add_problem(format!(
+                        "worker {address} is forgotten, and has yet to be replaced"
+                    ));
+                }
                 None => {
                     let seconds = reports.silence(address, now).as_secs();
                     self.add_problem(format!("worker {address} has not reported for {seconds} s"));
@@ -286,6 +294,7 @@ fn workers(placement: &Placement, reports: &Reports, now: Duration) -> Vec<Worke
             durable: progress.map_or(Position(0), |progress| progress.durable),
             serving: count(worker, true),
             copying: count(worker, false),
+            forgotten: member.is_forgotten,
         }
     });
     statuses.collect()

@@ -173,7 +173,7 @@ pub struct CompareHead {
     pub address: Address,
     pub head: Stamp,
     pub progress: Progress,
-    /// How many members and shards there are at its head.
+    /// How many members and shards there are at its head. Those that are forgotten do not count.
     pub members: usize,
     pub shards: usize,
     /// Whether it has been told so already.

@@ -1,5 +1,7 @@
 //! Real processes on disks that fill up, rot, or belong to somebody else.
 
+#[path = "disks/forgotten.rs"]
+mod forgotten;
 #[path = "disks/last_writes.rs"]
 mod last_writes;
 #[path = "disks/log_copies.rs"]

@@ -2,6 +2,7 @@
 
 mod ailing;
 mod copies;
+mod forgetting;
 mod moves;
 mod news_quorum;
 mod properties;

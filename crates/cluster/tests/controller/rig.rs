@@ -213,6 +213,7 @@ impl Rig {
                 self.events.push(format!("{} leaves", placement.address(*id)))
             }
             Adjustment::DiskFull(..)
+            | Adjustment::Forgotten(..)
             | Adjustment::Capacity(..)
             | Adjustment::Attend(..)
             | Adjustment::NewsQuorum(_) => {}

@@ -168,7 +168,8 @@ fn about_workers(cluster: &Status) -> Vec<String> {
     let having = |condition: fn(&WorkerStatus) -> bool| {
         Vec::from_iter(cluster.workers.iter().filter(|w| condition(w)).map(|w| &w.address))
     };
-    let down = having(|worker| !worker.up && !worker.disk_full && !worker.cut_off);
+    let down =
+        having(|worker| !(worker.up || worker.disk_full || worker.cut_off || worker.forgotten));
     let isolated = having(|worker| worker.cut_off || worker.cannot_reach.is_some());
     let stalled = having(|worker| worker.disk_stalled && !worker.disk_full);
     let unsound = having(|worker| worker.unsound);
@@ -202,10 +203,22 @@ fn about_workers(cluster: &Status) -> Vec<String> {
             list(&down)
         ));
     }
+    let (up, forgotten) = (having(|worker| worker.up), having(|worker| worker.forgotten));
+    if !forgotten.is_empty() && up.len() < cluster.replicas_wanted / cluster.shards {
+        advice.push(format!(
+            "Start new workers, with empty folders: too few are up to replace {}.",
+            list(&forgotten)
+        ));
+    }
     if cluster.workers.iter().any(|worker| worker.up && worker.copying > 0) {
         advice.push("Shards are being copied. Stop no worker until that is done.".into());
     } else if cluster.workers.iter().any(|worker| worker.indexing > 0) {
-        advice.push("An index is being filled. Stop no worker until that is done.".into());
+        advice.push(
+            "An index is being filled. Stop no worker until that is done. If it lasts, and a worker has \
+             logged that no replica has all the rows of a load, start a worker on a folder that has them, \
+             or salvage that table: read docs/failures.md first."
+                .into(),
+        );
     }
     advice
 }

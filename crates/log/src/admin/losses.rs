@@ -8,8 +8,9 @@ use weir_types::{Error, Result, SqlState};
 use super::calls::{command, inquire_of_present};
 use super::status::{VoterRole, VoterStatus, reported_status};
 use super::{CALL_TIMEOUT, PATIENCE, POLL_INTERVAL};
+use crate::voter::forgetting::Forget;
 use crate::voter::stakes::{AskStakes, READ_TIMEOUT};
-use crate::voter::standing::{Force, Forget, ForgetMoved, Inquire, Standing};
+use crate::voter::standing::{Force, ForgetMoved, Inquire, Standing};
 
 /// Gives the seat of `old`, which must not answer, to the node at `heir`, which need not run yet.
 pub async fn replace_voter(
@@ -69,7 +70,7 @@ pub async fn force_recovery(endpoint: &Endpoint, voter: &Address) -> Result<Stri
     Ok(stakes)
 }
 
-/// Says that the disk of the silent `worker` is gone for good. Voters that wait for it then go on, and a leader gives its shards to others.
+/// Says that the disk of the silent `worker` is gone for good. Voters that wait for it then go on, and a leader logs it, and gives its shards to others.
 ///
 /// What that disk alone had is lost with it. Nothing else is given up: the voters still wait if they find that any write may be.
 pub async fn forget(endpoint: &Endpoint, voters: &[Address], worker: Address) -> Result<()> {
@@ -82,7 +83,7 @@ pub async fn forget(endpoint: &Endpoint, voters: &[Address], worker: Address) ->
         return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
     };
     let is_concerned =
-        |it: &&VoterStatus| matches!(it.role, VoterRole::Leader | VoterRole::Recovering);
+        |it: &&VoterStatus| !matches!(it.role, VoterRole::Down | VoterRole::Unreachable);
     for VoterStatus { address, .. } in status.voters.iter().filter(is_concerned) {
         let told = endpoint.call(address, Forget(member.clone()), CALL_TIMEOUT).await;
         told.map_err(|error| {

@@ -80,7 +80,7 @@ impl Shared {
             address: self.endpoint.address().clone(),
             head: head.stamp(),
             progress,
-            members: head.state.placement.workers.len(),
+            members: head.state.placement.workers.values().filter(|it| !it.is_forgotten).count(),
             shards: head.state.placement.shards().count(),
             has_diverged: self.has_diverged(),
             extents: self.extents(),

@@ -12,6 +12,7 @@ mod expiries;
 mod farewell;
 mod fitness;
 mod followers;
+pub(crate) mod forgetting;
 mod headroom;
 mod idling;
 pub(crate) mod intake;
@@ -217,6 +218,7 @@ impl Voter {
         shared.serve_recovery();
         shared.serve_farewells();
         shared.serve_stakes();
+        shared.serve_forgetting();
         shared.mark.serve(&shared.endpoint);
         shared.serve_raft();
         shared.serve_timings();

@@ -116,16 +116,6 @@ impl Request for Force {
     type Reply = ();
 }
 
-/// Tells a voter that a silent worker's disk is gone for good.
-#[derive(Serialize, Deserialize)]
-pub struct Forget(pub Address);
-
-impl Request for Forget {
-    const METHOD: &'static str = "log.forget";
-    const ANY_NODE: bool = true;
-    type Reply = ();
-}
-
 /// Tells the leader that nothing runs at the addresses which workers have moved away from. It gives those that still counted.
 #[derive(Serialize, Deserialize)]
 pub struct ForgetMoved;
@@ -153,12 +143,6 @@ impl Shared {
                 && let Err(error) = voter.mark.accept_possible_loss(&voter.host).await
             {
                 tracing::warn!(%error, "cannot record that the possible loss is accepted");
-            }
-        });
-        self.serve(|voter, Forget(worker)| async move {
-            match voter.leadership() {
-                Some(leadership) => leadership.forget(worker),
-                None => voter.recovery.lock().forget(worker),
             }
         });
         self.serve(|voter, ForgetMoved| async move {

@@ -281,9 +281,24 @@ fn outlast_the_lineage(cluster: &mut Cluster) {
     for _ in 0..130 {
         let term = cluster.record().state().lineage.term();
         cluster.restart("v0");
-        pass_the_silent_worker(cluster);
+        if !cluster.record().state().placement.has_forgotten(&address("w1")) {
+            pass_the_silent_worker(cluster);
+        }
         cluster.run_until("a new term", |cluster| cluster.record().state().lineage.term() > term);
     }
+}
+
+#[test]
+fn a_worker_that_recovering_voters_have_forgotten_is_not_awaited_again() {
+    let mut cluster = Cluster::running(41, 3, 3);
+    let reboot = |cluster: &mut Cluster| cluster.voters().iter().for_each(|it| cluster.restart(it));
+    cluster.crash("w1");
+    reboot(&mut cluster);
+    pass_the_silent_worker(&mut cluster);
+    cluster.run_for(5 * SECOND);
+    reboot(&mut cluster);
+    cluster.wait_for_writes();
+    cluster.converge();
 }
 
 /// With one worker of two away, the log is never cut.

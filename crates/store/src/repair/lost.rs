@@ -6,7 +6,7 @@
 //! unless it finds its row by the primary key. The debt ends with the table's rows, or when a replica returns that has them all.
 //! If only chunks of other indexes are lost, a backfill pays it.
 //!
-//! Both steps wait until every replica has answered, since one that is away may have the rows.
+//! Both steps wait until every replica has answered, since one that is away may have the rows, or has been forgotten.
 
 use bytes::Bytes;
 use weir_types::ShardId;

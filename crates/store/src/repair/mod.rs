@@ -182,11 +182,12 @@ async fn replace_unsound_store(
     replica.write(Writer::start_over).await.map(|()| true)
 }
 
-/// The other replicas of a shard, the likeliest to have it first.
+/// The other replicas of a shard, the likeliest to have it first. Those that are gone for good are left out.
 pub fn peers(replica: &Replica, shard: ShardId) -> Vec<Address> {
     let head = replica.stream.head();
     let placement = &head.state.placement;
     let mut replicas = placement.replicas(shard).to_vec();
+    replicas.retain(|it| !placement.workers[&it.worker].is_forgotten);
     replicas
         .sort_by_cached_key(|r| (!(r.serving && placement.is_up(r.worker)), replica.host.random()));
     let addresses = replicas.iter().map(|r| placement.address(r.worker).clone());
