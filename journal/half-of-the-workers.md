@@ -48,6 +48,7 @@ The price: after most workers move to other machines at once, DDL needs that com
 ## What is weaker
 
 Workers whose joining a restored log has forgotten can serve their own schema for an hour, if they are over half of the workers that they know. The first rule refused them, and with them every cluster whose workers had been replaced. No write is at stake that was not lost already.
+They are now [refused again](bugs/new-forgotten-workers-serve-an-old-schema.md), unless most of the earlier workers have left.
 
 ## What stays
 

@@ -17,8 +17,11 @@
 //! A log that begins an [epoch](crate::Lineage) may have forgotten later members. A worker in the new epoch answers no call from
 //! an older one, so a forgotten roll call can be answered only by those that have not heard of the epoch. So no news completes, and
 //! no members change, for as long as a roll call of so many could count. That is [`SHORT_ROLL_LIFETIME`] if they are under half of the
-//! largest quorum so far. That leaves out the workers whose very joining the log has forgotten: with
-//! enough of those, a later quorum goes on serving the schema of its own history.
+//! largest quorum so far.
+//!
+//! The log may also have forgotten that workers joined, and then waits only for the earlier ones. So a roll call needs those too: half of each
+//! [earlier set](ClusterState::lifetime_among_earlier) for the whole hour, and one of each to count at all. That leaves out a set of which most have left,
+//! since otherwise a cluster whose workers have been replaced could serve through no outage.
 //!
 //! A cluster has a quorum from format 4 on. Until then it goes by [another rule](crate::roll), since release 0.3 does. The first
 //! quorum is of members that are all introduced, so any roll call by that rule asks every one of them.
@@ -130,7 +133,38 @@ impl ClusterState {
             answered.len() >= needed
                 && set.iter().filter(|it| answered.contains(it)).count() >= needed
         };
-        if quorum.sets().all(has_most) { quorum.lifetime(answered.len()) } else { Duration::ZERO }
+        if !quorum.sets().all(has_most) {
+            return Duration::ZERO;
+        }
+        quorum.lifetime(answered.len()).min(self.lifetime_among_earlier(quorum, answered))
+    }
+
+    /// How long a log that has gone back to an earlier set of members would wait for those that have `answered`.
+    ///
+    /// Ids are given in order. So what is left of such a set is the members up to some id, and it had no more than that id or the largest quorum allows.
+    fn lifetime_among_earlier(
+        &self,
+        quorum: &NewsQuorum,
+        answered: &BTreeSet<&Address>,
+    ) -> Duration {
+        let (first, members) =
+            (self.placement.initial_workers, BTreeSet::from_iter(&quorum.members));
+        let mut members = self
+            .placement
+            .workers
+            .iter()
+            .filter(|(_, it)| members.contains(&it.address))
+            .peekable();
+        let (mut left, mut present, mut lifetime) = (0, 0, ROLL_LIFETIME);
+        while let Some((id, member)) = members.next() {
+            (left, present) = (left + 1, present + usize::from(answered.contains(&member.address)));
+            let was_a_set = members.peek().is_some_and(|(next, _)| next.0 >= first);
+            let size = (first.max(id.0 + 1) as usize).min(quorum.largest);
+            if was_a_set && left * 2 > size && present * 2 < left {
+                lifetime = if present == 0 { return Duration::ZERO } else { SHORT_ROLL_LIFETIME };
+            }
+        }
+        lifetime
     }
 
     /// The addresses that still count for news, although their workers have moved away.

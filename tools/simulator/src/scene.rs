@@ -130,6 +130,8 @@ pub enum Scene {
     ChangeAfterLostExcuse,
     /// Nor does a worker miss a change that is made through another, whose removal the log has forgotten.
     ChangeAfterLostRemoval,
+    /// Every node goes back to before most workers joined. Those are cut off, and must not serve the old schema.
+    ChangeAfterLostJoins,
     /// The schema is not changed through the last worker of all, or the first that starts again, until enough others are forgotten.
     ChangeThroughLastWorker,
     /// Whatever sides the nodes are diverged into, one after another, no worker serves a view that has been replaced.
@@ -328,6 +330,7 @@ impl Scene {
             Scene::ChangeThroughReturningWorker => outages::through_returning_worker(world),
             Scene::CompletionAtReturningWorker => outages::completion_at_returning_worker(world),
             Scene::ChangeAfterLostExcuse => outages::after_lost_excuse(world),
+            Scene::ChangeAfterLostJoins => outages::after_lost_joins(world),
             Scene::ChangeAfterLostRemoval => outages::after_lost_removal(world),
             Scene::ChangeThroughLastWorker => outages::through_last_worker(world),
             Scene::ChangesAcrossPartitions => outages::across_partitions(world),

@@ -167,6 +167,7 @@ fn a_raised_bound_serves_with_a_worker_away_and_misses_no_migration() {
         "completion-at-returning-worker",
         "change-after-lost-excuse",
         "change-after-lost-removal",
+        "change-after-lost-joins",
         "change-through-last-worker",
         "changes-across-partitions",
     ] {

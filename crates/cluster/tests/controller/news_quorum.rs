@@ -60,6 +60,16 @@ fn a_roll_call_counts_for_an_hour_when_every_worker_has_been_replaced() {
     assert_eq!(lifetime(&rig, &[3, 5]), ROLL_LIFETIME);
 }
 
+/// A log that has gone back to the first three would complete a change without the others.
+#[test]
+fn workers_that_joined_later_call_no_roll_without_the_earlier_ones() {
+    let mut rig = cluster(3);
+    (0..4).for_each(|_| rig.start("a"));
+    rig.settle();
+    let lifetimes = [[3, 4, 5, 6], [2, 3, 4, 5], [1, 2, 3, 4]].map(|it| lifetime(&rig, &it));
+    assert_eq!(lifetimes, [Duration::ZERO, SHORT_ROLL_LIFETIME, ROLL_LIFETIME]);
+}
+
 #[test]
 fn with_most_away_news_waits_for_an_hour_or_until_enough_are_forgotten() {
     for is_forgotten in [false, true] {

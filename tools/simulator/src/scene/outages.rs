@@ -269,6 +269,20 @@ pub fn after_lost_removal(world: &mut World) -> Result<String> {
     Ok("the change waited until the other worker served no more".to_owned())
 }
 
+pub fn after_lost_joins(world: &mut World) -> Result<String> {
+    raise_bound(world)?;
+    world.run_for(FLUSHING);
+    let old = back_up(world, world.nodes.keys().copied().collect());
+    (0..5).for_each(|_| _ = world.add_worker());
+    await_health(world)?;
+    // To the later workers, this is an outage of the voters and of under half of the workers.
+    keep_with_the_log(world, &[0, 1, 2, 3]);
+    restore(world, old);
+    world.until(100, |world| execute(world, 0, &define(2)))?;
+    (4..9).try_for_each(|worker| expect_refusal(world, worker, &read(2)))?;
+    Ok("the workers that the log has forgotten refused".to_owned())
+}
+
 pub fn through_last_worker(world: &mut World) -> Result<String> {
     for worker in 1..3 {
         world.node(Name::Worker(worker)).kill();
