@@ -39,7 +39,7 @@ use weir_store::engine::{
 
 use self::files::Files;
 use self::generations::{Generation, Generations, reserve_at};
-pub use self::generations::{checkpoint_in, has_store};
+pub use self::generations::{checkpoint_in, has_store, read_records};
 use self::level_zero::LevelZero;
 use self::obsolete::Obsolete;
 use self::options::{MEMTABLES, Sizes, memtable_bytes, options};
@@ -83,9 +83,19 @@ pub struct RocksEngine {
 
 impl RocksEngine {
     /// Opens or creates the store in `root`, to use about `memory_bytes` for buffers and caches.
-    /// One too corrupt to open is renamed, since it may be the last copy of something.
+    /// One too corrupt to open is renamed, since it may be the last copy of something. It waits for space if it needs any.
     pub fn open(root: impl Into<PathBuf>, memory_bytes: u64) -> Result<Self, EngineError> {
         let root = root.into();
+        loop {
+            match Self::open_if_room(root.clone(), memory_bytes) {
+                Err(error @ EngineError::Full(_)) => generations::pause(&error),
+                opened => return opened,
+            }
+        }
+    }
+
+    /// Likewise, but it fails on a full disk.
+    pub fn open_if_room(root: PathBuf, memory_bytes: u64) -> Result<Self, EngineError> {
         let sizes = Sizes::new(memory_bytes, reserve_at(&root));
         let options = options(memory_bytes, sizes);
         let max_batch_bytes = sizes.memtable_bytes.clamp(4 * MIB, 16 * MIB) as usize;

@@ -55,6 +55,7 @@ mod space;
 mod spill;
 mod split;
 mod staging;
+mod standby;
 mod store;
 mod sweep;
 #[cfg(any(test, feature = "testing"))]
@@ -73,4 +74,5 @@ pub use salvage::Salvage;
 pub use segments::{KeyHash, Residency, Resident, Segments};
 pub use sizes::Sizes;
 pub use staging::{Breach, Rule, Shipment};
+pub use standby::stand_by;
 pub use store::Store;

@@ -67,6 +67,20 @@ pub struct Config {
     pub checkpoints: Arc<dyn weir_log::LogDisk>,
 }
 
+impl Config {
+    /// How such a worker joins the log.
+    pub fn stream(&self) -> StreamConfig {
+        StreamConfig {
+            voters: self.voters.clone(),
+            zone: self.zone.clone(),
+            window_bytes: Shares::of(self.memory_bytes as usize).window_bytes,
+            // The store has a third as much again.
+            memory_bytes: self.memory_bytes / 3 * 4,
+            log_copy: Some(self.log_copy.clone()),
+        }
+    }
+}
+
 /// Makes the rows of the system tables, which show much that this crate does not know.
 #[async_trait]
 pub trait SystemTables: Send + Sync {
@@ -124,16 +138,16 @@ impl Gateway {
         config: Config,
         system: Box<dyn SystemTables>,
     ) -> Result<Gateway, EngineError> {
+        let following = config.stream();
         let Config {
             voters,
-            zone,
             memory_bytes,
             view_memory_bytes,
             row_cache_bytes,
             threads,
             keeping,
-            log_copy,
             checkpoints,
+            ..
         } = config;
         let shares = Shares::of(memory_bytes as usize);
         let store = Store::open(engine)?;
@@ -142,15 +156,6 @@ impl Gateway {
             None => weir_log::enrol(&endpoint, &voters).await,
         };
         endpoint.take_id(address.id());
-        // The store has a third as much again.
-        let (window_bytes, whole_bytes) = (shares.window_bytes, memory_bytes / 3 * 4);
-        let following = StreamConfig {
-            voters,
-            zone,
-            window_bytes,
-            memory_bytes: whole_bytes,
-            log_copy: Some(log_copy),
-        };
         let stream = Stream::start(host.clone(), endpoint.clone(), following, store.recovered());
         let shards = store.start(
             host.clone(),

@@ -15,6 +15,7 @@ use rustix::process::{Resource, getrlimit, setrlimit, umask};
 use tokio::net::TcpListener;
 use weir_log::{FileDisk, FolderMark, LogCopy, ReceiptFile, Voter};
 use weir_net::{Address, Endpoint, Host};
+use weir_store::EngineError;
 use weir_store_rocks::RocksEngine;
 use weir_worker::{Config, Worker};
 
@@ -250,7 +251,6 @@ impl Node {
             .and_then(|has_store| FolderMark::open(&folder.join(""), has_store))
             .context("cannot read the folder's mark")?;
         mark.serve(&endpoint);
-        let engine = open_store(&store, memory.engine).await?;
         let copy_disk = FileDisk::for_copy(host.clone(), &folder.join(LOG_COPY_FOLDER));
         let config = Config {
             voters,
@@ -270,8 +270,16 @@ impl Node {
             tokio::time::sleep(START_WAIT).await;
             weir_postgres::turn_away(&*sql, &host).await
         };
+        let start = async {
+            match open_store(&host, &store, memory.engine).await? {
+                Some(engine) => {
+                    Ok(weir_worker::start(host.clone(), endpoint, Arc::new(engine), config).await?)
+                }
+                None => Err(wait_for_room(&host, endpoint, (&store, memory.engine), config).await),
+            }
+        };
         let worker = tokio::select! {
-            worker = weir_worker::start(host.clone(), endpoint, Arc::new(engine), config) => worker,
+            worker = start => worker,
             never = turn_away => never,
         };
         let worker = worker.context("cannot start the worker")?;
@@ -324,15 +332,41 @@ fn lock_folder(path: &Path) -> Result<Folder> {
     }
 }
 
-/// It waits as [`lock_folder`] does.
-async fn open_store(path: &Path, memory_bytes: u64) -> Result<RocksEngine> {
+/// It waits as [`lock_folder`] does. It gives no store if the disk is full.
+async fn open_store(host: &Host, path: &Path, memory_bytes: u64) -> Result<Option<RocksEngine>> {
     loop {
-        match RocksEngine::open(path, memory_bytes) {
+        let path = path.to_owned();
+        match host.blocking(move || RocksEngine::open_if_room(path, memory_bytes)).await {
+            Err(error @ EngineError::Full(_)) => {
+                tracing::error!(%error, "the disk is full; waiting for space");
+                return Ok(None);
+            }
             Err(error) if std::env::var_os(RUN_AGAIN).is_some() => {
                 tracing::error!(%error, "cannot open the store; trying again");
                 tokio::time::sleep(REOPEN_PAUSE).await;
             }
-            opened => return opened.context("cannot open the store"),
+            opened => return opened.map(Some).context("cannot open the store"),
+        }
+    }
+}
+
+/// Speaks to the voters for the store at `path` until that can be opened, and then starts over. It returns only if that fails.
+async fn wait_for_room(
+    host: &Host,
+    endpoint: Endpoint,
+    (path, memory_bytes): (&Path, u64),
+    config: Config,
+) -> anyhow::Error {
+    let stand_by = |records| weir_store::stand_by(host.clone(), endpoint, records, config.stream());
+    if let Err(error) = weir_store_rocks::read_records(path).and_then(stand_by) {
+        tracing::error!(%error, "cannot tell the voters what the store has");
+    }
+    loop {
+        tokio::time::sleep(REOPEN_PAUSE).await;
+        match open_store(host, path, memory_bytes).await.map(|engine| engine.is_some()) {
+            Ok(false) => {}
+            Ok(true) => return run_again().expect_err("it does not return otherwise"),
+            Err(error) => return error,
         }
     }
 }

@@ -135,6 +135,27 @@ fn full_disks_lose_nothing_and_heal_when_space_returns() {
 }
 
 #[test]
+fn a_worker_that_is_too_full_to_open_its_store_does_not_keep_the_log_down() {
+    let Some((mut cluster, disks)) = cramped(3, 1) else { return };
+    cluster.workers[0].connect().unwrap().batch_execute(&insert(1, 5)).unwrap();
+    cluster.wait_healthy().unwrap();
+    cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|it| it.power_off().unwrap());
+    disks[0].fill();
+    cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|it| it.start().unwrap());
+    let again = insert(6, 10) + " ON CONFLICT DO NOTHING";
+    wait_for("a write", || Ok(cluster.workers[0].connect()?.batch_execute(&again)?)).unwrap();
+    wait_for("the status to name the disk", || {
+        let (status, full) = (cluster.status()?, cluster.workers[2].listen());
+        ensure!(status["problems"].to_string().contains(&format!("{full} has a full disk")));
+        Ok(())
+    })
+    .unwrap();
+    disks[0].free();
+    cluster.wait_healthy().unwrap();
+    assert_notes(&cluster.workers[2], 10);
+}
+
+#[test]
 fn status_names_a_full_disk() {
     if !rustix::process::geteuid().is_root() {
         return eprintln!("not run: only root can mount a small disk");

@@ -32,8 +32,12 @@ const LAGGING: Duration = Duration::from_millis(300);
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Shared {
+    fn takes_entries(&self) -> bool {
+        !self.is_halted.load(Ordering::Relaxed) && !self.has_diverged()
+    }
+
     pub(super) async fn fetch_entries(self: Arc<Self>) {
-        while !self.is_halted.load(Ordering::Relaxed) && !self.has_diverged() {
+        while self.takes_entries() {
             self.window.make_room().await;
             self.with_parent(async |parent| {
                 if !self.fetch(&parent).await {
@@ -51,7 +55,7 @@ impl Shared {
     pub(super) async fn catch_up_with_peers(self: Arc<Self>) {
         loop {
             sleep(self.starving_interval()).await;
-            if self.proofs.any_within(IN_TOUCH) || self.has_diverged() {
+            if self.proofs.any_within(IN_TOUCH) || !self.takes_entries() {
                 continue;
             }
             self.window.make_room().await;

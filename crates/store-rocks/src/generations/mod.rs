@@ -23,8 +23,8 @@ use weir_store::engine::EngineError;
 
 pub use self::checkpoints::checkpoint_in;
 pub use self::database::Generation;
-pub use self::directory::has_store;
 use self::directory::{Directory, open_newest};
+pub use self::directory::{has_store, read_records};
 use self::faults::Faults;
 use self::room::identify_disk;
 pub use self::room::reserve_at;
@@ -56,7 +56,7 @@ pub struct Generations {
 }
 
 impl Generations {
-    /// Opens or creates the store in `root`, and waits for space if that takes any.
+    /// Opens or creates the store in `root`. That takes a little space.
     pub fn open(
         root: PathBuf,
         mut options: Options,
@@ -67,7 +67,6 @@ impl Generations {
         let mut failures = 0;
         let (current, next_number) = loop {
             match open_newest(&root, &options, failures + 1 >= OPEN_ATTEMPTS) {
-                Err(error @ EngineError::Full(_)) => pause(&error),
                 Err(EngineError::Corrupt(_)) if failures < OPEN_ATTEMPTS => {
                     failures += 1;
                     std::thread::sleep(RETRY_AFTER / 4);
@@ -266,7 +265,7 @@ fn copy_rows(from: &DB, to: &DB) -> Result<(), EngineError> {
     rows.status().map_err(engine_error)
 }
 
-fn pause(error: &EngineError) {
+pub fn pause(error: &EngineError) {
     match error {
         EngineError::Full(_) => tracing::error!(%error, "the disk is full; waiting for space"),
         _ => tracing::error!(%error, "the disk has refused a write; trying again"),
