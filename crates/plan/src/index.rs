@@ -182,6 +182,12 @@ impl Index {
         self.partial.as_ref().map(|partial| &partial.predicate)
     }
 
+    /// Its `WHERE` as a user wrote it. What is left of that in an index that has been dropped, or left to a view, only
+    /// says how the rows are stored: it depends on no name, and is never bound again.
+    pub fn written_condition(&self) -> Option<&Partial> {
+        self.partial.as_ref().filter(|_| !self.implicit)
+    }
+
     /// What a row must pass to be in it, unless it has all.
     pub fn sieve(&self) -> Option<&Sieve> {
         self.partial.as_ref().map(|partial| &partial.sieve).filter(|sieve| !sieve.is_open())

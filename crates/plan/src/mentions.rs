@@ -111,9 +111,10 @@ impl Object {
                 let checks = table.checks.iter().map(|check| &check.definition).chain(generated);
                 (columns().map(|column| &column.ty).collect(), defaults.chain(checks).collect())
             }
-            Object::Index(index) => {
-                (Vec::new(), index.partial.iter().map(|it| &it.definition).collect())
-            }
+            Object::Index(index) => (
+                Vec::new(),
+                index.written_condition().into_iter().map(|it| &it.definition).collect(),
+            ),
             Object::View(view) => (
                 view.query.columns.iter().map(|column| &column.ty).collect(),
                 vec![&view.definition],

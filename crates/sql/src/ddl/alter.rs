@@ -402,7 +402,7 @@ fn check_row_conditions(id: TableId, catalog: &Catalog) -> Result<()> {
     let table = catalog.table(id).expect("the table is in the catalog");
     let checks = table.checks.iter().map(|check| (&check.name, &check.definition));
     let indexes = catalog.indexes_of(id).iter();
-    let predicates = indexes.filter_map(|it| Some((&it.name, &it.partial.as_ref()?.definition)));
+    let predicates = indexes.filter_map(|it| Some((&it.name, &it.written_condition()?.definition)));
     for (name, definition) in checks.chain(predicates).filter(|(_, it)| it.may_take_whole_rows()) {
         bind::check(Text::Kept(definition), table, catalog)
             .map_err(|error| error.with_detail(format!("The condition of {name} does.")))?;

@@ -92,7 +92,7 @@ pub(super) fn names_column(
 
 /// Whether `index` names a `column` of its table, and so goes when that is dropped.
 pub(super) fn index_names(index: &Index, column: usize, catalog: &Catalog) -> bool {
-    let partial = index.partial.as_ref().zip(catalog.table(index.table));
+    let partial = index.written_condition().zip(catalog.table(index.table));
     index.names(column)
         || partial.is_some_and(|(it, table)| {
             names_column((&it.predicate, &it.definition), (table, column), catalog)

@@ -58,7 +58,11 @@ impl Editor {
         let is_recollated = is_ascii != old.is_ascii
             && (table.checks.iter().any(|check| reads_it(&check.expr))
                 || table.generated_columns().any(|(_, value)| reads_it(value))
-                || self.catalog.indexes_of(table.id).iter().any(|index| index.partial.is_some())
+                || self
+                    .catalog
+                    .indexes_of(table.id)
+                    .iter()
+                    .any(|it| it.written_condition().is_some())
                 || self.catalog.views().any(|view| view.uses.contains(&ObjectId::Table(table.id))));
         let is_as_exact = digits(old.precision) <= digits(precision) && !is_recollated;
         if using.is_none() && widens(&old.ty, &ty) && is_as_exact {
@@ -227,7 +231,7 @@ impl Editor {
         }
         self.put(new);
         for index in catalog.indexes_of(table.id) {
-            let Some(old) = &index.partial else { continue };
+            let Some(old) = index.written_condition() else { continue };
             let partial = Partial { definition: written(&old.definition)?, ..old.clone() };
             if partial != *old {
                 self.put(Index { partial: Some(partial), ..Index::clone(index) });
@@ -242,7 +246,7 @@ impl Editor {
         let wider = after.table(table.id).expect("the table is in the catalog");
         let checks = table.own_checks().map(|check| (&check.name, &check.expr, &check.definition));
         let predicates = self.catalog.indexes_of(table.id).iter().filter_map(|index| {
-            index.partial.as_ref().map(|it| (&index.name, &it.predicate, &it.definition))
+            index.written_condition().map(|it| (&index.name, &it.predicate, &it.definition))
         });
         for (name, old, definition) in checks.chain(predicates) {
             let (new, _) = bind::check(Text::Kept(definition), wider, after)?;
@@ -346,7 +350,7 @@ impl Editor {
                         &self.catalog,
                     )
             };
-            let Some(old) = index.partial.as_ref().filter(is_affected) else {
+            let Some(old) = index.written_condition().filter(is_affected) else {
                 continue;
             };
             let text = Text::Kept(&old.definition);
