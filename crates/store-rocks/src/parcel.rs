@@ -130,6 +130,10 @@ impl RocksParcel {
         generation: &Generation,
     ) -> Result<(), EngineError> {
         let rest = self.enclosure(batch)?;
+        // RocksDB refuses to add nothing.
+        if self.files.is_empty() && rest.files.is_empty() {
+            return Ok(());
+        }
         let add_files = |by_link| {
             let mut options = IngestExternalFileOptions::default();
             options.set_link_files(by_link);

@@ -80,7 +80,12 @@ mod tests {
         let (entry, mut state) = (Entry { commands, ..Entry::default() }, ClusterState::default());
         state.apply(&entry);
         let engine = Arc::new(MemoryEngine::default());
-        let mut writer = Writer::new(engine.clone(), Arc::default(), "a:1".into(), None);
+        let mut writer = Writer::new(
+            crate::engine::DeferringEngine::new(engine.clone()),
+            Arc::default(),
+            "a:1".into(),
+            None,
+        );
         writer.apply(Position(1), &entry, &Arc::new(state));
         engine
     }
@@ -107,7 +112,12 @@ mod tests {
 
         // Its first flush records the id, although no entry has come.
         let records = Store::open(engine.clone()).unwrap().records().cloned();
-        let mut writer = Writer::new(engine.clone(), Arc::default(), "a:1".into(), records);
+        let mut writer = Writer::new(
+            crate::engine::DeferringEngine::new(engine.clone()),
+            Arc::default(),
+            "a:1".into(),
+            records,
+        );
         assert!(writer.begin_flush().is_some());
         assert_eq!(address_at(&engine, "d:1").unwrap(), "a:1@d:1");
     }

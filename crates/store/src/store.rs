@@ -15,7 +15,7 @@ use weir_log::{Follower, Step, Stream};
 use weir_net::{Endpoint, Host};
 use weir_types::Position;
 
-use crate::engine::{Engine, EngineError};
+use crate::engine::{DeferringEngine, Engine, EngineError};
 use crate::history::History;
 use crate::messages::{Ask, CopyPage, Inventory, Keep, Withdraw};
 use crate::records::Records;
@@ -54,7 +54,7 @@ const LIGHT_BYTES: usize = 64 << 10;
 
 /// A worker's disk, opened but not yet following the log.
 pub struct Store {
-    engine: Arc<dyn Engine>,
+    engine: Arc<DeferringEngine>,
     records: Option<Records>,
 }
 
@@ -62,7 +62,7 @@ impl Store {
     /// Finds out what is on the disk.
     pub fn open(engine: Arc<dyn Engine>) -> Result<Self, EngineError> {
         let records = Records::read(&*engine.snapshot())?;
-        Ok(Self { engine, records })
+        Ok(Self { engine: DeferringEngine::new(engine), records })
     }
 
     pub(crate) fn records(&self) -> Option<&Records> {
@@ -118,6 +118,7 @@ impl Store {
                 .metric("store_rows_backfilled", "Rows of tables covered for new indexes"),
             writer: Arc::new(tokio::sync::Mutex::new(writer)),
             flushing: tokio::sync::Mutex::default(),
+            delivering: tokio::sync::Mutex::default(),
             is_stalled: AtomicBool::default(),
             promises: parking_lot::Mutex::default(),
             copies_paid_until: Instant::now().into(),
@@ -197,6 +198,8 @@ pub struct Replica {
     /// Held by a flush, and while the store is replaced, so that no flush of the old one is taken for
     /// a flush of the new.
     pub flushing: tokio::sync::Mutex<()>,
+    /// Held by the inflow whose parcel is being delivered beside the stream.
+    pub delivering: tokio::sync::Mutex<()>,
     /// Whether a flush has taken far too long, and has not ended.
     pub is_stalled: AtomicBool,
     pub promises: parking_lot::Mutex<Promises>,

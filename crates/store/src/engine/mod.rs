@@ -4,12 +4,15 @@
 //! the batches, which includes every batch written before the last flush began. That is all the
 //! store needs, since the log can repeat the rest.
 
+mod deferring;
 mod memory;
+mod overlay;
 
 use std::any::Any;
 use std::io;
 use std::ops::ControlFlow;
 
+pub(crate) use deferring::DeferringEngine;
 pub use memory::{MemoryEngine, Room};
 
 pub use crate::keys::{FORMAT, RECORDS, through_first_column};
@@ -249,7 +252,7 @@ enum Kind {
 }
 
 /// Writes that take effect together, in order.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Batch {
     bytes: Vec<u8>,
     /// Each write, with the lengths of its key and its value in `bytes`.

@@ -5,6 +5,9 @@
 //!
 //! Several threads may each pack some of the shards and indexes. Each looks after the late keys of all
 //! that it has a share in, and in the end their parcels are delivered as one.
+//!
+//! The writer is held only to fix the parcel's place among the stream's batches. Its last layer is made, and its files are
+//! synced and ingested, [while the stream goes on](crate::engine::DeferringEngine). The cursors move after that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,14 +15,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{OptionFuture, try_join_all};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
-use weir_types::IndexId;
 
-use super::{Cursors, Gathered, Overtaken, Purpose};
+use super::{Gathered, Overtaken, Purpose};
 use crate::backfill::Rest;
-use crate::engine::{Batch, Engine, EngineError, Parcel, Write};
+use crate::engine::{Batch, DeferringEngine, Engine, EngineError, Parcel, Snapshot, Write};
 use crate::sorter::{Part, Sorter};
-use crate::writer::Writer;
+use crate::writer::{Condition, Writer};
 use crate::{Backfills, keys};
 
 /// The rows in one batch, which holds up the stream for about a millisecond.
@@ -27,7 +30,7 @@ const BATCH_ROWS: usize = 1024;
 /// A few milliseconds' work on a parcel, which holds up nothing.
 const STEP_ROWS: usize = 16 << 10;
 const STEP_BYTES: usize = 4 << 20;
-/// So many late keys get a layer at once. The stream waits for the last layer, so that is to have few.
+/// So many late keys get a layer at once. The stream is held in memory during the last layer, so that is to have few.
 const MAX_LATE: usize = 16 << 10;
 const FEW_LATE: usize = 256;
 const MAX_CLOSING_LAYERS: usize = 4;
@@ -81,7 +84,7 @@ fn write_batch(gathered: &mut Gathered, purpose: &Purpose, writer: &mut Writer) 
                     batch.push(Write::Put(key, value));
                 }
             }
-            Ok(None) => return Some(writer.settle(purpose, &gathered.cursors, batch, None)),
+            Ok(None) => return Some(writer.settle(purpose, &gathered.cursors, batch)),
             Err(_) => return Some(false),
         }
     }
@@ -136,31 +139,64 @@ async fn by_parcel(
     let shares = rows.split(effort.threads);
     let busy = AtomicUsize::new(shares.len());
     let shares = shares.into_iter().map(|rows| begin(rows).run(pace, rest.clone(), &busy));
-    let packed = try_join_all(shares).await?;
-    rest.write(pace, move |writer| deliver(packed, (&purpose, &cursors), writer)).await
+    let mut packed = try_join_all(shares).await?;
+    let replica = pace.replica();
+    let mut turn = std::pin::pin!(replica.delivering.lock());
+    let _turn = loop {
+        if let Ok(turn) = timeout(FOLLOW_INTERVAL, &mut turn).await {
+            break turn;
+        }
+        let writer = replica.writer.lock().await;
+        packed.iter_mut().try_for_each(|share| share.follow(&writer))?;
+    };
+    let (era, (report, outcome)) = (overtaken.era, oneshot::channel());
+    let engine = rest.write(pace, move |writer| defer(packed, report, writer)).await?;
+    let caught_up = rest.after(pace, replica.host.blocking(move || engine.catch_up())).await;
+    // There is no outcome only if the engine has been given up.
+    let delivered = outcome.await.map_err(|_| None)??.and(caught_up);
+    let settle = move |writer: &mut Writer| {
+        if let Err(error) = &delivered {
+            writer.suffer(error, Condition::Stale);
+        }
+        writer.written_keys().is_some_and(|(_, written)| written.era() == era)
+            && writer.settle(&purpose, &cursors, Batch::default())
+    };
+    Ok(replica.write(settle).await)
 }
 
-/// The stream stands still from the last look at the late keys until the parcel is in.
-fn deliver(
-    shares: Vec<Packing>,
-    (purpose, cursors): (&Purpose, &Cursors),
+/// Why the last layers could not be made, or else what the engine said to the parcel.
+type Outcome = Result<Result<(), EngineError>, EngineError>;
+
+/// Takes the last look at the late keys, and has the parcel come before all that is written from now on.
+fn defer(
+    mut shares: Vec<Packing>,
+    report: oneshot::Sender<Outcome>,
     writer: &mut Writer,
-) -> Result<bool, GivenUp> {
-    let (mut parcel, mut indexes) = (None::<Box<dyn Parcel>>, BTreeSet::<IndexId>::new());
+) -> Result<Arc<DeferringEngine>, GivenUp> {
+    shares.iter_mut().try_for_each(|share| share.follow(writer))?;
+    let indexes = shares.iter().flat_map(|share| share.parts.keys().map(|(index, _)| *index));
+    let mut batch = Batch::default();
+    for dropped in BTreeSet::from_iter(indexes.filter(|&index| !writer.has_index(index))) {
+        batch.push(Write::DeletePrefix(&keys::index_prefix(dropped)));
+    }
+    let deliver = move |disk: &dyn Snapshot| {
+        _ = report.send(close(shares, disk).map(|parcel| parcel.deliver(&batch)));
+    };
+    writer.engine().defer(Box::new(deliver))?;
+    Ok(writer.engine().clone())
+}
+
+/// One parcel of all `shares`, with their late keys as `disk` has them.
+fn close(shares: Vec<Packing>, disk: &dyn Snapshot) -> Result<Box<dyn Parcel>, EngineError> {
+    let mut parcel = None::<Box<dyn Parcel>>;
     for mut share in shares {
-        share.follow(writer)?;
-        share.add_layer()?;
-        indexes.extend(share.parts.keys().map(|(index, _)| *index));
+        share.add_layer_from(disk)?;
         match &mut parcel {
             Some(parcel) => parcel.append(share.parcel)?,
             None => parcel = Some(share.parcel),
         }
     }
-    let mut batch = Batch::default();
-    for dropped in indexes.into_iter().filter(|&index| !writer.has_index(index)) {
-        batch.push(Write::DeletePrefix(&keys::index_prefix(dropped)));
-    }
-    Ok(writer.settle(purpose, cursors, batch, Some(parcel.expect("there were rows"))))
+    Ok(parcel.expect("there were rows"))
 }
 
 impl Packing {
@@ -237,8 +273,11 @@ impl Packing {
 
     /// A key that is written after the snapshot here will be late again.
     fn add_layer(&mut self) -> Result<(), EngineError> {
+        self.add_layer_from(&*self.engine.snapshot())
+    }
+
+    fn add_layer_from(&mut self, disk: &dyn Snapshot) -> Result<(), EngineError> {
         self.parcel.seal()?;
-        let disk = self.engine.snapshot();
         for key in std::mem::take(&mut self.late) {
             match disk.get(&key)? {
                 Some(value) => self.parcel.put(&key, &value)?,

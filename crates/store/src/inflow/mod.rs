@@ -2,7 +2,7 @@
 //!
 //! Backfills, and copies and divisions of shards, all end here. Their pages are gathered in a [sorter](crate::sorter), and then
 //! [delivered](delivery) as sorted files, so that a row is written once, and not to a memtable and then to each level.
-//! The same write moves their cursors. Until then a crash, or the loss of a shard, costs only the work.
+//! Then their cursors move. Until then a crash, or the loss of a shard, costs only the work.
 //!
 //! A backfill gathers its next pages during a delivery, since other workers share those and would wait too. They go on from that
 //! delivery's cursors, so they are delivered only after it, and are lost if it fails.

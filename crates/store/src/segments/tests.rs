@@ -45,8 +45,12 @@ fn all_there_is() -> Budget {
 impl Rig {
     fn new(seed: u64) -> Rig {
         let history = Arc::<History>::default();
-        let writer =
-            Writer::new(Arc::new(MemoryEngine::default()), history.clone(), "me".into(), None);
+        let writer = Writer::new(
+            crate::engine::DeferringEngine::new(Arc::new(MemoryEngine::default())),
+            history.clone(),
+            "me".into(),
+            None,
+        );
         let (segments, random) = (Segments::of_nothing(), StdRng::seed_from_u64(seed));
         let (first, position, rows) = Default::default();
         let mut rig = Rig { writer, history, segments, state: first, position, rows, random };

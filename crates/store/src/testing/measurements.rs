@@ -43,7 +43,12 @@ impl Bench {
         let directory = tempfile::tempdir().unwrap();
         let engine = open(directory.path(), memory_mib << 20);
         let history = Arc::<History>::default();
-        let writer = Writer::new(engine.clone(), history.clone(), "me".into(), None);
+        let writer = Writer::new(
+            crate::engine::DeferringEngine::new(engine.clone()),
+            history.clone(),
+            "me".into(),
+            None,
+        );
         let (state, position) = Default::default();
         let mut bench = Self {
             writer,

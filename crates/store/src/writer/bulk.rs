@@ -1,11 +1,13 @@
 //! The writer's part in [inflows](crate::inflow): the rows of backfills, and of shards that are copied.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use weir_types::{IndexId, Position, ShardId};
 
 use super::{Condition, Writer, WrittenKeys};
 use crate::backfill::Pass;
-use crate::engine::{Batch, Parcel};
+use crate::engine::{Batch, DeferringEngine};
 use crate::holdings::Holding;
 use crate::inflow::{Cursor, Cursors, Purpose};
 use crate::sorter::Sorter;
@@ -83,14 +85,13 @@ impl Writer {
         self.commit(batch)
     }
 
-    /// Likewise for the last of them, which bring it to `cursors`.
-    pub fn settle(
-        &mut self,
-        purpose: &Purpose,
-        cursors: &Cursors,
-        mut batch: Batch,
-        parcel: Option<Box<dyn Parcel>>,
-    ) -> bool {
+    /// The engine, for a parcel that is to be delivered while the stream goes on.
+    pub fn engine(&self) -> &Arc<DeferringEngine> {
+        &self.engine
+    }
+
+    /// Writes the last rows of an inflow, which bring it to `cursors`, and tells whether the disk took them.
+    pub fn settle(&mut self, purpose: &Purpose, cursors: &Cursors, mut batch: Batch) -> bool {
         let mut has_ended = false;
         match purpose {
             Purpose::Backfill(passes) => {
@@ -107,7 +108,7 @@ impl Writer {
                 }
             }
         }
-        let is_stored = self.commit_with(batch, parcel);
+        let is_stored = self.commit(batch);
         if is_stored && has_ended {
             self.publish();
         }

@@ -11,7 +11,7 @@ use weir_types::IndexId;
 use super::{Condition, Writer};
 use crate::abandoned::{self, Allowance};
 use crate::computed::Limit;
-use crate::engine::{Batch, EngineError, Parcel, Write};
+use crate::engine::{Batch, Engine, EngineError, Parcel, Write};
 use crate::keys;
 use crate::layout::{Entry, Layout};
 

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use weir_types::{Position, ShardId};
 
 use super::{Condition, Writer};
+use crate::engine::Engine;
 
 impl Writer {
     /// Keeps the store as it is before the present entry, which gives up rows of `shards`, if there are any.

@@ -9,7 +9,7 @@ use weir_cluster::{Absorption, ClusterState, Command, Entry, MigrationId};
 use weir_types::{IndexId, Position, ShardId};
 
 use super::{Condition, Writer};
-use crate::engine::{Batch, EngineError, Parcel, Write};
+use crate::engine::{Batch, Engine, EngineError, Parcel, Write};
 use crate::holdings::Holding;
 use crate::inflow::Cursor;
 use crate::sorter::Part;
@@ -295,6 +295,7 @@ impl Writer {
     ) -> Inspection {
         let expected =
             self.holdings.all().keys().map(|&shard| (shard, chunks[usize::from(shard.0)]));
-        Inspection::new(manifest, (&self.engine, &self.sorters), expected.collect(), checked)
+        let engine: Arc<dyn Engine> = self.engine.clone();
+        Inspection::new(manifest, (&engine, &self.sorters), expected.collect(), checked)
     }
 }

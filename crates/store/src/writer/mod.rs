@@ -25,7 +25,7 @@ use weir_types::{IndexId, Position, ShardId};
 pub use self::written::WrittenKeys;
 use crate::Bucket;
 use crate::backfill::Intake;
-use crate::engine::{Batch, Engine, EngineError, Parcel, Write};
+use crate::engine::{Batch, DeferringEngine, Engine, EngineError, Parcel, Write};
 use crate::history::{History, Version};
 use crate::holdings::{Holding, Holdings};
 use crate::keys;
@@ -47,7 +47,7 @@ pub enum Condition {
 }
 
 pub struct Writer {
-    engine: Arc<dyn Engine>,
+    engine: Arc<DeferringEngine>,
     history: Arc<History>,
     address: Address,
     position: Position,
@@ -84,7 +84,7 @@ pub struct Writer {
 
 impl Writer {
     pub fn new(
-        engine: Arc<dyn Engine>,
+        engine: Arc<DeferringEngine>,
         history: Arc<History>,
         address: Address,
         written: Option<Records>,
@@ -366,7 +366,7 @@ impl Writer {
                 &mut batch,
             );
             let written = match parcel {
-                Some(parcel) => parcel.deliver(&batch),
+                Some(parcel) => self.engine.catch_up().and_then(|()| parcel.deliver(&batch)),
                 None => self.engine.write(&batch),
             };
             if let Err(error) = written {

@@ -9,7 +9,7 @@ use weir_types::{HashSet, IndexId, Position, ShardId};
 
 use super::{Condition, Writer};
 use crate::Bucket;
-use crate::engine::{Batch, EngineError, Snapshot, Write};
+use crate::engine::{Batch, Engine, EngineError, Snapshot, Write};
 use crate::holdings::Holding;
 use crate::messages::Stock;
 use crate::raw_page::RawPage;

@@ -46,7 +46,12 @@ impl Writer {
 
     fn with_tables_on(engine: MemoryEngine) -> Self {
         let (engine, address) = (Arc::new(engine), Address::from("w:1"));
-        let mut writer = Writer::new(engine, Arc::default(), address.clone(), None);
+        let mut writer = Writer::new(
+            crate::engine::DeferringEngine::new(engine),
+            Arc::default(),
+            address.clone(),
+            None,
+        );
         let replica = Replica { worker: WorkerId(0), serving: true, leaving: false, since: 0 };
         writer.obey(vec![Command::Init { id: 1, voters: vec![], workers: 1 }]);
         writer.adjust(Adjustment::Join(address, String::new()));
