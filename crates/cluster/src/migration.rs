@@ -71,12 +71,44 @@ pub struct Migration {
     /// those are held. A successor inherits them.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub session_locks: Option<LockHolder>,
+    /// What the cluster runs again if it has to step back for a transaction. A successor inherits them.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub statements: Vec<WaitingStatement>,
+    /// The storage of the indexes that it had built when it stepped back. They are kept for its next try, so a successor
+    /// inherits these too.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub spare_indexes: Vec<IndexId>,
+    /// The worker that is filling its tables for the cluster. No other takes over while that is up.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub filler: Option<Address>,
 }
 
 impl Migration {
     /// Its id, if it is declared on that version of the catalog.
     pub fn id(&self, catalog_version: u64) -> MigrationId {
         self.succeeds.unwrap_or(MigrationId::declared_on(catalog_version))
+    }
+
+    /// The statements that the cluster is to run for it, if it is waiting.
+    pub fn statements_to_run(&self) -> Option<&[WaitingStatement]> {
+        let lone = self.waits.as_ref()?.statement.as_deref();
+        Some(lone.map_or(&self.statements[..], std::slice::from_ref)).filter(|it| !it.is_empty())
+    }
+
+    /// Whether it only waits, and nothing queues behind it.
+    pub fn is_out_of_the_way(&self) -> bool {
+        self.fills.is_empty() && self.waits.as_ref().is_some_and(|it| it.tables.is_empty())
+    }
+
+    /// Takes over what outlasts a try.
+    pub(crate) fn inherit(&mut self, predecessor: &Migration) {
+        self.session_locks = predecessor.session_locks;
+        if self.statements.is_empty() {
+            self.statements.clone_from(&predecessor.statements);
+        }
+        if self.spare_indexes.is_empty() {
+            self.spare_indexes.clone_from(&predecessor.spare_indexes);
+        }
     }
 }
 
@@ -93,7 +125,7 @@ pub struct Waiting {
     pub publication: Option<MigrationId>,
 }
 
-/// A lone DDL statement. It is bound only when its turn has come, since those that it waits for may change the schema too.
+/// A DDL statement that the cluster runs. It is bound only when its turn has come, since those that it waits for may change the schema too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WaitingStatement {
     /// As its client wrote it.

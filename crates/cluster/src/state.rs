@@ -261,6 +261,16 @@ impl ClusterState {
         })
     }
 
+    /// Whether a migration can keep its statements, its spare indexes and its filler in the log.
+    pub fn can_resume_migrations(&self) -> bool {
+        self.format >= Version(5)
+    }
+
+    /// The storage of the indexes that are kept for migrations which have stepped back.
+    pub fn spare_indexes(&self) -> impl Iterator<Item = IndexId> {
+        self.migrations.values().flat_map(|it| it.migration.spare_indexes.iter().copied())
+    }
+
     /// The constraints that are being added, each with its migration.
     pub fn pending_constraints(&self) -> impl Iterator<Item = (MigrationId, &Constraint)> {
         let all = self.migrations.iter();
@@ -414,7 +424,7 @@ impl ClusterState {
 
     fn begin_migration(&mut self, id: MigrationId, mut migration: crate::Migration) {
         if let Some(predecessor) = self.migrations.get(&id) {
-            migration.session_locks = predecessor.migration.session_locks;
+            migration.inherit(&predecessor.migration);
         }
         self.migrations.insert(id, Arc::new(RunningMigration::new(migration)));
     }

@@ -6,7 +6,7 @@ use weir_txn::follow::concurrent_change;
 use weir_txn::interrupt::Guard;
 use weir_txn::relation_locks::RelationLocks;
 use weir_txn::schema::draft::Draft;
-use weir_types::Result;
+use weir_types::{Result, SqlState};
 
 use crate::Migrations;
 use crate::check::passes;
@@ -31,6 +31,12 @@ impl Migrations {
                 Ok(()) => break Command::Publish(id),
                 // Losing contact with the log is no reason to abort, or to check the rows again.
                 Err(error) if passes(&error) => self.0.stream.next_proof().await,
+                Err(error) if error.code == SqlState::DEADLOCK_DETECTED && self.can_rerun(id) => {
+                    self.step_back(id).await?;
+                    wait.locks.release();
+                    wait.end().await;
+                    return Ok(());
+                }
                 Err(error) => break Command::Abort(id, abridged(&error)),
             }
         };
@@ -42,6 +48,12 @@ impl Migrations {
         }
         wait.end().await;
         Ok(())
+    }
+
+    /// Whether the cluster can run the statements of a migration again. If not, its worker does.
+    fn can_rerun(&self, id: MigrationId) -> bool {
+        let head = self.0.stream.head();
+        head.state.migrations.get(&id).is_some_and(|it| !it.migration.statements.is_empty())
     }
 
     /// No locks yet, in the name of the session that asked for a running migration.

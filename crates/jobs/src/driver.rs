@@ -25,7 +25,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 enum Job {
     /// Records the progress of a backfill.
     Watch(IndexId),
-    /// Runs a lone statement that has had to wait.
+    /// Runs the statements of a migration that has had to wait.
     Run(MigrationId),
     /// Checks and publishes a migration that is backfilled.
     Conclude(MigrationId),
@@ -118,7 +118,9 @@ impl Migrations {
         if self.0.stream.head().state.locks.of(owner).is_some_and(|request| request.is_explicit) {
             sleep(LEASE).await;
         }
-        self.submit(Command::Unlock(owner)).await
+        self.submit(Command::Unlock(owner)).await?;
+        // The worker may post its request again before the driver has seen it gone, so only the driver ends this job.
+        Err(concurrent_change())
     }
 
     async fn sweep(&self) -> Result<()> {
@@ -144,7 +146,13 @@ fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeS
         let unfinished = running.backfills.iter().filter(|(_, backfill)| leads && !backfill.done);
         jobs.extend(unfinished.map(|(&index, _)| Job::Watch(index)));
         jobs.extend(match &running.migration.holder {
-            None if running.migration.waits.is_some() => leads.then_some(Job::Run(id)),
+            None if running.migration.waits.is_some() => {
+                // Another worker would begin the copy again.
+                let filler =
+                    running.migration.filler.as_ref().and_then(|it| placement.worker_at(it));
+                let filler = filler.filter(|&it| placement.is_up(it));
+                filler.map_or(leads, |it| it == me).then_some(Job::Run(id))
+            }
             None => (leads && running.is_backfilled()).then_some(Job::Conclude(id)),
             Some(holder) if holder == address => (!held.contains(&id)).then_some(Job::Abandon(id)),
             Some(holder) => {

@@ -31,6 +31,7 @@ mod renewal;
 mod restage;
 mod split;
 mod staging;
+mod step_back;
 mod verify;
 mod wait;
 
@@ -54,8 +55,8 @@ use weir_txn::schema::draft::{Draft, Request};
 use weir_types::{Error, Notice, Position, Result, SqlState};
 use weir_views::BlockingPool;
 
-pub use self::fill::{Filled, Filling};
-pub use self::load::Load;
+pub use self::fill::{Copied, Filled, Filling};
+pub use self::load::{Ahead, Load};
 pub use self::pace::{Relief, pace_backfills};
 pub use self::prepare::Preparations;
 pub use self::progress::{MigrationFacts, progress};
@@ -161,17 +162,23 @@ impl Migrations {
         let this = self.clone();
         self.detached(async move {
             let contention = &mut transaction.contention();
-            let mut steps_back = 0;
-            loop {
-                let held = (&mut locks, &mut *contention);
+            let (mut steps_back, mut spares) = (0, Vec::new());
+            let outcome = loop {
+                let held = (&mut locks, &mut *contention, &mut spares);
                 let outcome = this.run_transaction(&draft, &mut transaction, held, &guard).await;
                 contention.release();
-                let Err(error) = outcome else { return outcome };
+                let Err(error) = outcome else { break outcome };
                 let staged = (&draft, &transaction);
                 let again = this.restage_after((error, steps_back), staged, &mut locks, &guard);
-                draft = Box::pin(again).await?;
-                steps_back += 1;
+                match Box::pin(again).await {
+                    Ok(next) => (draft, steps_back) = (next, steps_back + 1),
+                    Err(error) => break Err(error),
+                }
+            };
+            for hold in spares {
+                hold.withdraw().await;
             }
+            outcome
         })
         .await
     }

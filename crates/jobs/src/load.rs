@@ -7,6 +7,7 @@
 //! is in the store's `staging`.
 
 mod publish;
+mod queue;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,14 +17,13 @@ use weir_cluster::{Absorption, Command, CommitRequest, Loaded, Migration, Migrat
 use weir_exec::{LastValues, Lease, duplicate, orphan};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
-use weir_plan::{Catalog, CopyIn, LockMode, ObjectId, Relations};
+use weir_plan::{Catalog, CopyIn, Relations};
 use weir_store::{Breach, Rule, Shipment};
 use weir_txn::Gateway;
 use weir_txn::contention::Contention;
-use weir_txn::follow::{self, MAX_ATTEMPTS, concurrent_change, harmless};
+use weir_txn::follow::{MAX_ATTEMPTS, concurrent_change, harmless};
 use weir_txn::grant::{MemoryGrant, Turn};
 use weir_txn::interrupt::Guard;
-use weir_txn::relation_locks::{Awaited, RelationLocks};
 use weir_txn::schema::draft::Draft;
 use weir_txn::schema::footprint::reshapes;
 use weir_txn::schema::phases::Phases;
@@ -31,6 +31,7 @@ use weir_txn::size::{check_changed_rows, check_staged};
 use weir_txn::workspace::{Observed, Purpose, Workspace};
 use weir_types::{Change, Error, Position, Result, Row, SqlState, TableId};
 
+pub use self::queue::Ahead;
 use crate::Migrations;
 use crate::commit::{Hold, Race};
 
@@ -132,41 +133,6 @@ impl Load {
         let found =
             running.find(|(_, it)| reshapes(&it.migration.publish, &step.state.catalog, table));
         found.map(|(&id, _)| id)
-    }
-
-    /// Has a `COPY` into `table` wait before it begins, if a migration is about to change the columns that its rows would
-    /// be read by, or is waiting for the table's loads to end. Says whether it has waited, and so should look again.
-    pub async fn queue(
-        table: TableId,
-        worker: &Gateway,
-        locks: &mut RelationLocks,
-    ) -> Result<bool> {
-        let step = worker.stream().head();
-        let in_mode = |mode| Relations::from_iter([(ObjectId::Table(table), mode)]);
-        for (&id, running) in &step.state.migrations {
-            let Migration { waits, publish, .. } = &running.migration;
-            let is_ahead = |wanted: Relations| {
-                wanted.conflicts_with(&in_mode(LockMode::AccessShare))
-                    && !wanted.conflicts_with(locks.weak())
-            };
-            // A notice does not say which locks its migration will need.
-            if locks.is_empty() && waits.as_ref().is_some_and(|it| it.tables.contains(&table))
-                || reshapes(publish, &step.state.catalog, table)
-                    && Draft::publication(&step, id)
-                        .is_some_and(|it| is_ahead(it.locks_to_publish()))
-            {
-                return locks.outlast(id).await.map(|()| true);
-            }
-        }
-        // The load would fail an open transaction that has altered the table.
-        let altering = RelationLocks::of_copy(table);
-        if locks.try_share(&altering) || locks.weak().names(ObjectId::Table(table)) {
-            return Ok(false);
-        }
-        let is_free =
-            |step: &Step| !step.state.locks.others(locks.id()).any(|it| it.excludes(&altering));
-        let free = follow::until(worker.stream(), is_free);
-        locks.wait(Awaited::Weak(altering.clone()), free).await.map(|_| true).map_err(harmless)
     }
 
     /// Begins to stage the rows of `copy`, or else an edit of `table`, unless there is a [blocker](Self::blocker). It will commit only if what was

@@ -2,7 +2,7 @@
 //!
 //! It takes its exclusive locks only to publish. By then a transaction that holds a weak lock may be waiting for the
 //! migration to end, as a staged `COPY` must. PostgreSQL would have queued the two, so neither should fail. The migration
-//! is aborted, which spends the ids of its objects, and its statements are staged again under new ones. That is sound
+//! [steps back](crate::step_back), which spends the ids of its objects, and its statements are staged again. That is sound
 //! only if its client cannot tell.
 
 use tokio::time::sleep;
@@ -20,7 +20,7 @@ use crate::commit::HEAD_START;
 const MAX_STEPS_BACK: u32 = 8;
 
 impl Migrations {
-    /// A new draft of the statements of `staged`, if `error` is a deadlock that has aborted their migration. Otherwise,
+    /// A new draft of the statements of `staged`, if `error` is a deadlock that has voided their migration. Otherwise,
     /// or if they would not come to the same, it gives that error. They have stepped back so many times `earlier`.
     pub(crate) async fn restage_after(
         &self,

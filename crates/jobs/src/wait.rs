@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 use weir_cluster::{Command, Migration, MigrationId, Waiting};
 use weir_plan::{Edit, Relations};
 use weir_txn::activity::LockWait;
-use weir_txn::follow::{concurrent_change, harmless};
+use weir_txn::follow::harmless;
 use weir_txn::interrupt::{Guard, canceled};
 use weir_txn::relation_locks::{FIRST_ROUND, Patience, RelationLocks};
 use weir_txn::schema::draft::Draft;
@@ -104,12 +104,8 @@ impl<'a> Wait<'a> {
 
     /// Withdraws its notice. The locks stay.
     pub async fn end(self) {
-        let Notice { migrations, hold, .. } = self.notice;
-        // If this fails, it is abandoned a moment later.
-        if let Some(hold) = hold
-            && migrations.abort(hold.id, concurrent_change()).await.is_ok()
-        {
-            let _ = migrations.latest().await;
+        if let Some(hold) = self.notice.hold {
+            hold.withdraw().await;
         }
     }
 }

@@ -67,9 +67,10 @@ impl Connection {
         // The request for its rows takes all earlier replies along.
         self.lock_before_reply().await?;
         let mut lease = self.session.lease();
-        let copying = self.wire.meanwhile(self.session.begin_copy(request.statement)).await?;
+        let begun = self.session.begin_copy(request.statement);
+        let (mut copying, unqueued) = self.wire.meanwhile(begun).await?;
         let was_idle = self.session.status() == TransactionStatus::Idle;
-        let copied = Box::pin(self.copy_in(&copying, &mut lease)).await?;
+        let copied = Box::pin(self.copy_in((&mut copying, unqueued), &mut lease)).await?;
         let company = match company {
             Some(company) => company,
             None => self.company().await?,

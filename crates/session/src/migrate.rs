@@ -47,6 +47,8 @@ impl Session {
         let (role, needs) = (self.role(), binding.needs.clone());
         let mut request = Request { ddl: ddl.clone(), role, needs, statement: None };
         request.ddl.has_iso_intervals = self.has_iso_intervals();
+        let text = statement.source.parsed.text();
+        let request = request.with_text(text, self.zone(), &binding.catalog);
         if self.transaction.is_some() {
             let query = (&binding.relations, input.params());
             let rows =
@@ -55,7 +57,6 @@ impl Session {
                 Outcome::Done(Tag::counted("SELECT", it))
             }));
         }
-        let request = request.alone(statement.source.parsed.text(), self.zone(), &binding.catalog);
         Box::pin(self.migrate(request)).await?;
         Ok(Outcome::done(ddl.reported_tag()))
     }
@@ -115,6 +116,6 @@ impl Session {
         let Statement::Ddl(ddl) = &binding.statement else { unreachable!("it changes a role") };
         let (role, needs) = (self.role(), binding.needs.clone());
         let request = Request { ddl: ddl.clone(), role, needs, statement: None };
-        self.migrate(request.alone(&text, self.zone(), &catalog)).await
+        self.migrate(request.with_text(&text, self.zone(), &catalog)).await
     }
 }

@@ -71,8 +71,11 @@ impl Session {
                 self.write_in_transaction(statement, input).await
             }
             Some(_) => {
+                // A batch locks what it has read only with its first write.
+                let has_its_locks = self.in_block() || self.executor().is_none();
+                let earlier = has_its_locks.then(|| self.relation_locks.savepoint());
                 let outcome = self.write_in_transaction(statement, input).await;
-                self.stage_after(outcome, (statement, input)).await
+                self.stage_after(outcome, (statement, input), earlier).await
             }
             None => match self.write_alone(statement, input).await {
                 failed @ Err(_) => {

@@ -39,9 +39,12 @@ pub async fn end_of(stream: &Stream, id: MigrationId) -> Result<Arc<Step>> {
     until(stream, |step| !step.state.migrations.contains_key(&id)).await
 }
 
-/// Waits for the end of a migration that is in the way of something not yet done.
+/// Waits until a migration that is in the way of something not yet done has ended, or has stepped back.
 pub async fn outlast(stream: &Stream, id: MigrationId) -> Result<()> {
-    end_of(stream, id).await.map(drop).map_err(harmless)
+    let has_left = |step: &Step| {
+        step.state.migrations.get(&id).is_none_or(|it| it.migration.is_out_of_the_way())
+    };
+    until(stream, has_left).await.map(drop).map_err(harmless)
 }
 
 /// The error for a step that leaves nothing that SQL can see, even if its own outcome is unknown.

@@ -44,7 +44,7 @@ impl Migrations {
                 Attempt::Done(position) => position,
                 Attempt::Declared(at) => {
                     match self.outcome(draft.migration_id(), at, guard).await {
-                        // It has stepped back for a transaction that was waiting for it, and now comes after that.
+                        // It has given way to a transaction, and the log did not have its statement.
                         Err(error)
                             if error.code == SqlState::DEADLOCK_DETECTED
                                 && steps_back < self.max_steps_back(guard.activity.pid()).await =>
@@ -73,40 +73,50 @@ impl Migrations {
         if waits.iter().any(|&(_, blocker)| blocker == pid) { 2 } else { MAX_ATTEMPTS }
     }
 
-    /// Runs the statement that is waiting as the migration `id`, which ends with it or goes on as its migration.
+    /// Runs the statements that are waiting as the migration `id`, which ends with them or goes on as their migration.
     pub(crate) async fn run_waiting(&self, id: MigrationId) -> Result<()> {
-        let statement_at = |step: &Step| {
-            step.state.migrations.get(&id)?.migration.waits.as_ref()?.statement.clone()
-        };
+        let head = self.0.stream.head();
+        if head.state.migrations.get(&id).is_some_and(|it| !it.migration.statements.is_empty()) {
+            sleep(HEAD_START).await;
+        }
         let stage = |draft: &mut Draft, step: &Step| {
             // Whoever had this job before may have done it. If not by `step`, the log refuses one of the two.
-            let statement = statement_at(step).ok_or_else(concurrent_change)?;
-            let request = Request::of(&statement, &step.state.catalog)?;
-            request.authorize(&step.state.catalog)?;
-            // Its client's timeout or cancel request ends the migration.
-            let stream = self.0.stream.clone();
-            let is_wanted = move || {
-                stream.head().state.migrations.get(&id).map(drop).ok_or_else(concurrent_change)
-            };
-            fuel::until(is_wanted, || draft.stage(&request.ddl, self.0.stream.now()))
+            let statements = statements_to_run(step, id).ok_or_else(concurrent_change)?;
+            for statement in statements {
+                let request = Request::of(statement, draft.catalog())?;
+                request.authorize(draft.catalog())?;
+                // Its client's timeout or cancel request ends the migration.
+                let stream = self.0.stream.clone();
+                let is_wanted = move || {
+                    let state = &stream.head().state;
+                    state.migrations.get(&id).map(drop).ok_or_else(concurrent_change)
+                };
+                fuel::until(is_wanted, || draft.stage(&request.ddl, self.0.stream.now()))?;
+                if draft.fill().is_some() && statements.len() > 1 {
+                    let message =
+                        "a table that the transaction changes was altered while it waited";
+                    return Err(Error::new(SqlState::OBJECT_IN_USE, message));
+                }
+            }
+            Ok(Vec::new())
         };
         let declared = async {
             let (attempt, draft, _) =
                 self.declare_alone(stage, (Sender::default(), Some(id)), &Guard::default()).await?;
             let Attempt::Unfilled = attempt else { return Ok(()) };
-            let statement = statement_at(draft.origin()).ok_or_else(concurrent_change)?;
-            Box::pin(
-                self.run_filling(Request::of(&statement, &draft.origin().state.catalog)?, Some(id)),
-            )
-            .await
+            let statements = statements_to_run(draft.origin(), id).ok_or_else(concurrent_change)?;
+            let request = Request::of(&statements[0], draft.base())?;
+            Box::pin(self.run_filling(request, Some(id))).await
         };
-        let passing = [
-            SqlState::CANNOT_CONNECT_NOW,
-            SqlState::SERIALIZATION_FAILURE,
-            SqlState::STATEMENT_COMPLETION_UNKNOWN,
-        ];
+        let is_final = |error: &Error| match error.code {
+            SqlState::CANNOT_CONNECT_NOW
+            | SqlState::SERIALIZATION_FAILURE
+            | SqlState::STATEMENT_COMPLETION_UNKNOWN => false,
+            SqlState::DEADLOCK_DETECTED => self.has_session_locks(id),
+            _ => true,
+        };
         match declared.await {
-            Err(error) if !passing.contains(&error.code) => self.abort(id, error).await.map(drop),
+            Err(error) if is_final(&error) => self.abort(id, error).await.map(drop),
             declared => declared,
         }
     }
@@ -145,7 +155,10 @@ impl Migrations {
             let mut draft = Draft::new(&step);
             // Finding what a view needs takes many plans.
             let notices = guard.run_blocking(|| stage(&mut draft, &step)).await?;
-            let attempt = self.attempt(&draft, None, wait, race).await?;
+            let own = statement.map(std::slice::from_ref);
+            let statements = own.or_else(|| statements_to_run(&step, wait.predecessor()?));
+            let attempt =
+                self.attempt((&draft, statements.unwrap_or_default()), None, wait, race).await?;
             let mut is_left_to_cluster = matches!(attempt, Attempt::Blocked(_) | Attempt::Unfilled);
             if let Attempt::Blocked(_) | Attempt::Unlocked(_) | Attempt::HeldBack = attempt {
                 // It holds nothing while it waits, so it is in no deadlock.
@@ -201,4 +214,8 @@ impl Migrations {
         }
         Err(concurrent_change())
     }
+}
+
+fn statements_to_run(step: &Step, id: MigrationId) -> Option<&[WaitingStatement]> {
+    step.state.migrations.get(&id)?.migration.statements_to_run()
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use weir_cluster::MigrationId;
 use weir_log::Step;
 use weir_plan::Catalog;
-use weir_txn::follow::cut_off;
+use weir_txn::follow::{concurrent_change, cut_off};
 use weir_txn::schema::draft::published;
 use weir_types::Result;
 
@@ -29,6 +29,13 @@ impl Hold {
             return Ok(());
         }
         Err(step.state.abort_reason(self.id).cloned().unwrap_or_else(cut_off))
+    }
+
+    /// Ends a migration that has no edits. If this fails, it is abandoned a moment later.
+    pub async fn withdraw(self) {
+        if self.migrations.abort(self.id, concurrent_change()).await.is_ok() {
+            let _ = self.migrations.latest().await;
+        }
     }
 
     /// The catalog that there would be if the migration were published at `step`.

@@ -8,7 +8,7 @@ mod outcome;
 mod race;
 mod transaction;
 
-use weir_cluster::{Command, CommitRequest, MigrationId};
+use weir_cluster::{Command, CommitRequest, MigrationId, WaitingStatement};
 use weir_plan::{LockMode, Relations};
 use weir_sql::ddl::check_size;
 use weir_txn::commit::Committing;
@@ -59,10 +59,16 @@ impl Migrations {
             .await
     }
 
-    /// Tries to declare `draft`. Its `transaction`, if it has one, has been moved to its origin.
+    /// Whether a running migration was begun under advisory locks.
+    fn has_session_locks(&self, id: MigrationId) -> bool {
+        let head = self.0.stream.head();
+        head.state.migrations.get(&id).is_some_and(|it| it.migration.session_locks.is_some())
+    }
+
+    /// Tries to declare `draft`, which any `statements` have made. Its `transaction`, if it has one, has been moved to its origin.
     async fn attempt(
         &self,
-        draft: &Draft,
+        (draft, statements): (&Draft, &[WaitingStatement]),
         transaction: Option<&mut Committing>,
         wait: &mut Wait<'_>,
         race: Race<'_>,
@@ -129,7 +135,17 @@ impl Migrations {
             }
             migration => {
                 let session_locks = race.locks();
-                migration.iter_mut().for_each(|it| it.session_locks = session_locks);
+                if let Some(migration) = migration {
+                    migration.session_locks = session_locks;
+                    // One with advisory locks ends with its worker anyway, and those may be what closes a cycle.
+                    let predecessor = wait.predecessor();
+                    if draft.origin().state.can_resume_migrations()
+                        && session_locks.is_none()
+                        && !predecessor.is_some_and(|id| self.has_session_locks(id))
+                    {
+                        migration.statements = statements.to_vec();
+                    }
+                }
                 let ending = if migration.is_some() { Attempt::Declared } else { Attempt::Done };
                 race.run(self, phases.declaration(draft), commit_request).await?.map(ending)
             }

@@ -26,11 +26,12 @@ use crate::wait::{Wait, unless};
 
 impl Migrations {
     /// Commits a transaction that has made `staged` of the catalog. Returns once every connection sees it.
+    /// If its migration steps back, that is added to `spares`.
     pub(crate) async fn run_transaction(
         &self,
         staged: &Draft,
         transaction: &mut Committing,
-        (locks, contention): (&mut RelationLocks, &mut Contention),
+        (locks, contention, spares): (&mut RelationLocks, &mut Contention, &mut Vec<Hold>),
         guard: &Guard,
     ) -> Result<Position> {
         transaction.will_publish(staged, guard);
@@ -41,8 +42,22 @@ impl Migrations {
                 .await?;
             let Attempt::Held(at, hold) = attempt else { return Ok((attempt, draft)) };
             let published =
-                self.publish(transaction, (&draft, at, hold), (&mut wait, contention), guard);
-            Ok::<_, Error>((Attempt::Done(published.await?), draft))
+                self.publish(transaction, (&draft, at, &hold), (&mut wait, contention), guard);
+            let published = published.await;
+            if let Err(error) = &published {
+                // One that has read the schema is staged again only if that is as it was.
+                let keeps_work = error.code == SqlState::DEADLOCK_DETECTED
+                    && draft.origin().state.can_resume_migrations()
+                    && !transaction.has_seen_schema()
+                    && !staged.has_skipped();
+                if keeps_work && self.step_back(hold.id).await.is_ok() {
+                    spares.push(hold);
+                } else if error.code != SqlState::STATEMENT_COMPLETION_UNKNOWN {
+                    // If this fails, the migration is abandoned a moment later.
+                    let _ = self.abort(hold.id, error.clone()).await;
+                }
+            }
+            Ok::<_, Error>((Attempt::Done(published?), draft))
         };
         let ended = ended.await;
         // After a deadlock it may be staged again.
@@ -68,13 +83,14 @@ impl Migrations {
         (wait, contention): (&mut Wait<'_>, &mut Contention),
         guard: &Guard,
     ) -> Result<(Attempt, Draft)> {
-        let mut attempts = 0..MAX_ATTEMPTS;
+        let (mut attempts, statements) = (0..MAX_ATTEMPTS, staged.statements().unwrap_or_default());
         while !attempts.is_empty() {
             let race = Race::in_turn(self, contention, guard).await?;
             let step = self.latest().await?;
             let draft = staged.merged_into(&step)?;
             transaction.refresh(&step, draft.catalog().clone()).await?;
-            let attempt = self.attempt(&draft, Some(transaction), wait, race).await?;
+            let attempt =
+                self.attempt((&draft, &statements), Some(transaction), wait, race).await?;
             if let Attempt::Blocked(_) | Attempt::Unlocked(_) | Attempt::HeldBack = attempt {
                 // The commits that it waits for may be held back by its read locks.
                 contention.release();
@@ -117,7 +133,7 @@ impl Migrations {
     async fn publish(
         &self,
         transaction: &mut Committing,
-        (draft, declared, hold): (&Draft, Position, Hold),
+        (draft, declared, hold): (&Draft, Position, &Hold),
         (wait, contention): (&mut Wait<'_>, &mut Contention),
         guard: &Guard,
     ) -> Result<Position> {
@@ -137,11 +153,7 @@ impl Migrations {
             self.0.gateway.check_bounds_of(draft).await
         };
         let work = unless(prepared, self.keep_fresh(transaction, |step| hold.catalog_at(step)));
-        if let Err(error) = guard.run(work).await.map_err(harmless) {
-            // If this fails, the migration is abandoned a moment later.
-            let _ = self.abort(hold.id, error.clone()).await;
-            return Err(error);
-        }
+        guard.run(work).await.map_err(harmless)?;
         for _ in 0..MAX_ATTEMPTS {
             guard.check()?;
             let race = Race::new(contention, guard);

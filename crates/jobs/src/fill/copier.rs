@@ -17,10 +17,11 @@ use weir_store::Priority;
 use weir_txn::grant::MemoryGrant;
 use weir_types::{Key, Result, Row, TableId};
 
-use super::Filling;
 use super::backlog::{Backlog, Batch, NetChange};
 use super::shadow::{MAX_FAILURES, RETRY_AFTER, Shadow};
+use super::{Filling, Loss};
 use crate::check::passes;
+use crate::wait::unless;
 
 /// The most rows in one commit, and about the most bytes.
 const BATCH_ROWS: usize = 4096;
@@ -87,28 +88,33 @@ impl<'a> Copier<'a> {
         }
     }
 
-    /// Copies everything, and awaits `lock` for the end. Gives the step at which the copy is exact, unless it missed a change.
+    /// Copies everything, and awaits `lock` for the end, unless writers `are_locked_out` already. Gives the step at
+    /// which the copy is exact.
     pub async fn run(
         mut self,
         lock: impl Future<Output = Result<()>>,
-    ) -> Result<Option<Arc<Step>>> {
+        are_locked_out: bool,
+    ) -> Result<Result<Arc<Step>, Loss>> {
         if self.filling.before.base().table(self.table.id).is_none() {
             // The transaction made the table, which has no other rows and no other writers.
             self.end_scan().await?;
-            return self.shadow.migrations.latest().await.map(Some);
+            return self.shadow.migrations.latest().await.map(Ok);
         }
-        let writers = watch::Sender::new(Writers::Free);
+        // Nobody is spared by a slow copy who waits for its end.
+        let writers =
+            watch::Sender::new(if are_locked_out { Writers::Draining } else { Writers::Free });
         let locked = async {
             let _ = writers.subscribe().wait_for(|it| *it == Writers::Draining).await.map(drop);
-            lock.await.map(|()| writers.send_replace(Writers::Locked))
+            if let Err(error) = lock.await {
+                return error;
+            }
+            writers.send_replace(Writers::Locked);
+            std::future::pending().await
         };
-        let grant = self.shadow.migrations.0.grants.grant();
-        let copied = async {
-            let step = self.copy(&writers, &grant).await?;
-            drain(&writers);
-            Ok(step)
-        };
-        Ok(tokio::try_join!(biased; copied, locked)?.0)
+        let migrations = self.shadow.migrations.clone();
+        let step = unless(self.copy(&writers, &migrations.0.grants.grant()), locked).await?;
+        let is_renewed = migrations.0.stream.head().state.catalog.index(self.primary.id).is_none();
+        Ok(step.ok_or(if is_renewed { Loss::Overtaken } else { Loss::Outrun }))
     }
 
     async fn copy(

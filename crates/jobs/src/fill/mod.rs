@@ -15,6 +15,7 @@
 
 mod backlog;
 mod copier;
+mod rebase;
 mod shadow;
 
 use std::sync::Arc;
@@ -29,7 +30,7 @@ use weir_txn::commit::Committing;
 use weir_txn::contention::{Contention, Retry};
 use weir_txn::follow::{concurrent_change, harmless};
 use weir_txn::interrupt::Guard;
-use weir_txn::relation_locks::RelationLocks;
+use weir_txn::relation_locks::{Patience, RelationLocks};
 use weir_txn::schema::draft::{Draft, Request};
 use weir_txn::workspace::{Purpose, Workspace};
 use weir_types::Result;
@@ -53,6 +54,27 @@ pub struct Filling<'a> {
     pub statement: Option<MigrationId>,
     /// Whether it is all that its transaction does.
     pub is_alone: bool,
+    /// How many copies it has lost.
+    pub losses: u32,
+}
+
+/// After so many lost copies, a rewrite no longer steps back for a transaction, or it might never end.
+const MAX_YIELDED_COPIES: u32 = 2;
+
+/// What has come of a fill.
+pub enum Copied {
+    /// The table has all its rows.
+    Whole(Box<Filled>),
+    /// The copy is of no use. The statement must be staged again, after it has taken these locks.
+    Lost(Relations),
+}
+
+/// Why a copy is of no use.
+enum Loss {
+    /// Another change has come first, and would have made it another.
+    Overtaken,
+    /// The writes to the old table were too many to follow.
+    Outrun,
 }
 
 /// A table that has all its rows.
@@ -60,6 +82,8 @@ pub struct Filled {
     /// Where it has. The transaction must move there, and to no later step, before it is [adopted](Self::adopt).
     pub step: Arc<Step>,
     shadow: Shadow,
+    /// A draft before the statement and the same after it, such that the statement does the same at that step.
+    drafts: (Draft, Draft),
 }
 
 impl Filled {
@@ -71,11 +95,12 @@ impl Filled {
     /// Adds the statement to `draft`, which has been moved along with `transaction`.
     pub async fn adopt(
         self,
-        Filling { before, after, context, .. }: &Filling<'_>,
+        context: &Context<'_>,
         (draft, transaction): (&mut Draft, &mut Transaction),
         provisional: &mut Provisional,
     ) -> Result<()> {
         assert_eq!(draft.origin().position, self.step.position);
+        let (before, after) = &self.drafts;
         let fill = after.fill().expect("the statement fills a table");
         let inherited = &fill.inherited;
         transaction.carry_deferred(fill, after.catalog()).await?;
@@ -91,16 +116,16 @@ impl Filled {
 }
 
 impl Migrations {
-    /// Fills the table of a statement, and takes the `locks` that keep it true. Gives `None` if the changes to the old
-    /// table could not be followed. The statement must then be staged again, after it has taken those locks.
+    /// Fills the table of a statement, and takes the `locks` that keep it true.
     pub async fn fill(
         &self,
         filling: &Filling<'_>,
         transaction: &mut Transaction,
         locks: &mut RelationLocks,
-    ) -> Result<Option<Filled>> {
+    ) -> Result<Copied> {
         let Filling { before, after, context, guard, .. } = *filling;
         let fill = after.fill().expect("the statement fills a table");
+        let unlocked = locks.savepoint();
         let work = async {
             let mut shadow = Shadow::declare(self, filling).await?;
             let step = match &fill.source {
@@ -117,19 +142,31 @@ impl Migrations {
                         shadow.count(rows.len()).await;
                         shadow.pace(rows.len()).await;
                     }
-                    Some(self.latest().await?)
+                    Ok(self.latest().await?)
                 }
                 &FillSource::Table(source) => {
                     transaction.set_catalog(after.catalog().clone());
                     let copier = Copier::new(&mut shadow, source, filling, transaction);
-                    copier.run(self.lock_out_writers(filling, locks)).await?
+                    let are_locked_out = locks.strong().covers(&after.locks_to_publish());
+                    copier.run(self.lock_out_writers(filling, locks), are_locked_out).await?
                 }
             };
-            Ok(step.map(|step| Filled { step, shadow }))
+            let drafts = match step {
+                Ok(step) => self.rebase(filling, &shadow, &step).await?.map(|it| (step, it)),
+                Err(Loss::Overtaken) => None,
+                Err(Loss::Outrun) => return Ok(Copied::Lost(after.locks_to_publish())),
+            };
+            Ok(match drafts {
+                Some((step, drafts)) => Copied::Whole(Box::new(Filled { step, shadow, drafts })),
+                None => Copied::Lost(Relations::default()),
+            })
         };
-        let filled = guard.run(Box::pin(work)).await.map_err(harmless);
+        let copied = guard.run(Box::pin(work)).await.map_err(harmless);
         transaction.set_catalog(before.catalog().clone());
-        filled
+        if let Ok(Copied::Lost(_)) = copied {
+            locks.roll_back(&unlocked);
+        }
+        copied
     }
 
     async fn lock_out_writers(
@@ -142,6 +179,10 @@ impl Migrations {
         // The commit would otherwise ask for this while writers wait.
         wanted
             .extend(after.fill().map(|it| (ObjectId::Table(it.table), LockMode::AccessExclusive)));
+        if filling.losses >= MAX_YIELDED_COPIES {
+            // A lock that is asked for explicitly is firm.
+            locks.lock(&locks.strong().clone(), true, Patience::Unlimited).await?;
+        }
         let mut wait = Wait::new(self, locks);
         statement.into_iter().for_each(|id| wait.before_publishing(id));
         let locked = wait.for_locks(after, &wanted, guard).await;
@@ -155,6 +196,7 @@ impl Migrations {
         let mut locks = id.map_or_else(|| RelationLocks::new(gateway, 0), |id| self.locks_for(id));
         let context = &Context::at(self.0.stream.now());
         let (mut before, mut early) = (Draft::new(&self.0.stream.head()), Relations::default());
+        let mut losses = 0;
         loop {
             let step = self.latest().await?;
             before = before.moved_to(&step).ok_or_else(concurrent_change)?;
@@ -173,26 +215,26 @@ impl Migrations {
                 guard,
                 statement: id,
                 is_alone: true,
+                losses,
             };
             let mut workspace =
                 Workspace::within(self.0.grants.grant(), gateway, step, Purpose::Writing);
-            let Some(filled) = self.fill(&filling, &mut workspace.transaction, &mut locks).await?
-            else {
-                early = after.locks_to_publish();
-                continue;
+            let filled = match self.fill(&filling, &mut workspace.transaction, &mut locks).await? {
+                Copied::Whole(filled) => filled,
+                Copied::Lost(first) => {
+                    (early, losses) = (first, losses + 1);
+                    continue;
+                }
             };
             let mut draft = before.moved_to(&filled.step).ok_or_else(concurrent_change)?;
             workspace.move_to(filled.step.clone(), draft.catalog().clone(), Vec::new()).await?;
             let mut provisional = Provisional::default();
             filled
-                .adopt(&filling, (&mut draft, &mut workspace.transaction), &mut provisional)
+                .adopt(context, (&mut draft, &mut workspace.transaction), &mut provisional)
                 .await?;
             let mut committing = Committing::new(workspace, context.now, Retry::Ours);
-            let contention = &mut Contention::default();
-            return self
-                .run_transaction(&draft, &mut committing, (&mut locks, contention), guard)
-                .await
-                .map(drop);
+            let held = (&mut locks, &mut Contention::default(), &mut Vec::new());
+            return self.run_transaction(&draft, &mut committing, held, guard).await.map(drop);
         }
     }
 }

@@ -95,7 +95,9 @@ impl Shadow {
             };
             let waiting = &state.migrations.get(&id).ok_or_else(concurrent_change)?.migration;
             let (waits, pid) = (waiting.waits.clone(), waiting.pid);
-            Ok(Migration { waits, succeeds: Some(id), fills, pid, ..Migration::default() })
+            let filler =
+                state.can_resume_migrations().then(|| migrations.0.endpoint.address().clone());
+            Ok(Migration { waits, succeeds: Some(id), fills, pid, filler, ..Migration::default() })
         };
         let hold = declare(migrations, filling.guard, |step| {
             owner(step).map(|it| (objects.clone(), Some(it)))
@@ -125,6 +127,10 @@ impl Shadow {
 
     pub fn rows(&self) -> u64 {
         self.rows
+    }
+
+    pub fn declared(&self) -> &[ObjectId] {
+        &self.declared
     }
 
     pub fn into_lease(self) -> ShadowLease {
@@ -341,7 +347,7 @@ async fn declare(
 }
 
 /// The table of `fill` and its indexes, as they are while SQL cannot see them.
-fn disguised(fill: &Fill, target: &Catalog) -> Vec<Object> {
+pub(super) fn disguised(fill: &Fill, target: &Catalog) -> Vec<Object> {
     let mut table = Table::clone(target.table(fill.table).expect("the statement made it"));
     (table.is_shadow, table.foreign_keys) = (true, Vec::new());
     // A check that reads the clock may no longer hold of an old row.

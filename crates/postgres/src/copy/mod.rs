@@ -7,9 +7,12 @@ mod encode;
 mod fields;
 mod reader;
 
+use std::collections::VecDeque;
+
+use bytes::BytesMut;
 use pgwire::messages::copy::{CopyInResponse, CopyOutResponse};
 use weir_plan::{CopyEncoding, CopyFormat, CopyIn};
-use weir_session::{CopyOut, Copying, Lease, Load, Tag, pace};
+use weir_session::{CopyOut, Copying, Lease, Load, Tag, Unqueued, pace};
 use weir_types::{Error, Result, Row, SqlState, blocking, compact_row};
 
 pub(crate) use self::blame::Batch;
@@ -44,6 +47,34 @@ pub(crate) enum Copied {
     Staged(Box<Load>),
 }
 
+/// The data of a COPY that may have to be read again.
+struct KeptData {
+    frames: VecDeque<BytesMut>,
+    lease: Lease,
+    /// Whether it is still being read for the first time.
+    is_growing: bool,
+}
+
+impl KeptData {
+    /// Keeps `frame` if it is growing, and says whether there is room for more.
+    fn add(&mut self, frame: &BytesMut) -> bool {
+        if !self.is_growing {
+            return true;
+        }
+        self.frames.push_back(frame.clone());
+        self.lease.grow(frame.len() + 2 * size_of::<BytesMut>()).is_ok()
+    }
+
+    /// The next frame to read again.
+    fn replay(&mut self) -> Option<BytesMut> {
+        let frame = self.frames.pop_front_if(|_| !self.is_growing)?;
+        if self.frames.is_empty() {
+            let _ = self.lease.resize(0);
+        }
+        Some(frame)
+    }
+}
+
 async fn stage(load: &mut Load, copy: &CopyIn, taken: Batch) -> Result<()> {
     let rows = &taken.rows;
     let bytes: usize = rows.iter().map(Row::heap_size).sum();
@@ -57,12 +88,39 @@ async fn stage(load: &mut Load, copy: &CopyIn, taken: Batch) -> Result<()> {
 }
 
 impl Connection {
-    /// Asks the client for rows, and takes all that it has.
-    pub(crate) async fn copy_in(&mut self, copying: &Copying, lease: &mut Lease) -> Result<Copied> {
+    /// Asks the client for rows, and takes all that it has. If they are too many for a COPY that is `unqueued`, it waits
+    /// for the migration that it has passed, and reads them again by the columns that this has left.
+    pub(crate) async fn copy_in(
+        &mut self,
+        (copying, unqueued): (&mut Copying, Option<Unqueued>),
+        lease: &mut Lease,
+    ) -> Result<Copied> {
         let copy = copying.plan();
         let (format, count, formats) = formats(&copy.format, copy.fields.len());
         self.wire.output.message(CopyInResponse::new(format, count, formats));
         self.wire.flush().await?;
+        let (frames, is_growing) = (VecDeque::new(), unqueued.is_some());
+        let mut kept = KeptData { frames, lease: self.session.lease(), is_growing };
+        if let Some(unqueued) = unqueued {
+            let held = lease.used();
+            if let Some(copied) = self.take_rows(copying, lease, &mut kept).await? {
+                return Ok(copied);
+            }
+            lease.resize(held)?;
+            *copying = Box::pin(self.session.queue_copy(copying, unqueued)).await?;
+            kept.is_growing = false;
+        }
+        Ok(self.take_rows(copying, lease, &mut kept).await?.expect("it may be staged"))
+    }
+
+    /// Gives `None` if `kept` is growing, and the rows are too many to be held.
+    async fn take_rows(
+        &mut self,
+        copying: &Copying,
+        lease: &mut Lease,
+        kept: &mut KeptData,
+    ) -> Result<Option<Copied>> {
+        let copy = copying.plan();
         let mut decoder = Decoder::new(
             &copy.bound.name,
             &copy.format,
@@ -72,13 +130,18 @@ impl Connection {
         );
         let mut load: Option<Box<Load>> = None;
         loop {
-            let Some(frame) = self.wire.take_frame()? else {
+            let Some(frame) =
+                kept.replay().map_or_else(|| self.wire.take_frame(), |it| Ok(Some(it)))?
+            else {
                 self.receive().await?;
                 continue;
             };
             self.session.check_guard()?;
             match Message::decode(&frame)? {
                 Message::CopyData(data) => {
+                    if !kept.add(&frame) {
+                        return Ok(None);
+                    }
                     let fuel = data.len() as u64 * BYTE_FUEL;
                     let mut pushed = blocking::if_over(fuel, || decoder.push(data)).await;
                     loop {
@@ -98,6 +161,9 @@ impl Connection {
                     pace(0).await;
                     let gathered = decoder.gathered();
                     if load.is_none() && self.session.should_load(copy, gathered, decoder.rows()) {
+                        if kept.is_growing {
+                            return Ok(None);
+                        }
                         load = Some(Box::new(self.session.begin_load(copying).await?));
                     }
                     let is_full = gathered.rows >= BATCH_ROWS
@@ -109,9 +175,9 @@ impl Connection {
                 }
                 Message::CopyDone => {
                     let rows = decoder.finish()?;
-                    let Some(mut load) = load else { return Ok(Copied::Held(rows)) };
+                    let Some(mut load) = load else { return Ok(Some(Copied::Held(rows))) };
                     stage(&mut load, copy, rows).await?;
-                    return Ok(Copied::Staged(load));
+                    return Ok(Some(Copied::Staged(load)));
                 }
                 Message::CopyFail(reason) => {
                     let message = format!("COPY from stdin failed: {reason}");

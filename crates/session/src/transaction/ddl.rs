@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_expr::Context;
-use weir_jobs::{Filled, Filling};
+use weir_jobs::{Copied, Filled, Filling};
 use weir_plan::{Catalog, LockMode, ObjectId, Relations};
 use weir_sql::Isolation;
 use weir_txn::commit::Committing;
@@ -61,6 +61,7 @@ impl Session {
         // As for any other write of a migration, what the query reads must not change.
         let sources = reads.ids().filter(|id| matches!(id, ObjectId::Table(_)) && !is_alone);
         let mut first = Relations::from_iter(sources.map(|id| (id, LockMode::ShareRowExclusive)));
+        let mut losses = 0;
         loop {
             let (next, notices) = self.extend_draft(&request, &first).await?;
             self.data().replay.give_up();
@@ -81,11 +82,12 @@ impl Session {
                 guard.run(staged).await.map(|()| None)
             } else {
                 let (before, after) = (&draft.clone(), &next);
-                let filling = Filling { before, after, context, guard, statement: None, is_alone };
+                let filling =
+                    Filling { before, after, context, guard, statement: None, is_alone, losses };
                 match migrations.fill(&filling, transaction, &mut self.relation_locks).await {
-                    Ok(Some(filled)) => self.adopt(filled, &filling).await.map(Some),
-                    Ok(None) => {
-                        first = next.locks_to_publish();
+                    Ok(Copied::Whole(filled)) => self.adopt(*filled, &filling).await.map(Some),
+                    Ok(Copied::Lost(wanted)) => {
+                        (first, losses) = (wanted, losses + 1);
                         self.refresh(guard.run(self.worker.latest()).await?).await?;
                         continue;
                     }
@@ -152,7 +154,11 @@ impl Session {
         refreshed.map_err(|error| self.migration_lost(&filling.after.locks_to_publish(), error))?;
         let (data, rows) = (self.data(), filled.rows());
         let own = (data.draft.as_mut().expect("it has a draft"), &mut data.workspace.transaction);
-        filling.guard.run(filled.adopt(filling, own, &mut data.provisional)).await.map(|()| rows)
+        filling
+            .guard
+            .run(filled.adopt(filling.context, own, &mut data.provisional))
+            .await
+            .map(|()| rows)
     }
 
     /// Takes the locks that `draft` needs. Says whether it is still good, and need not be made again at a newer snapshot.

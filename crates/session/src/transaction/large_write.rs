@@ -16,7 +16,7 @@ use weir_plan::{LockMode, ObjectId, Plan, Read, Relations};
 use weir_sql::Statement;
 use weir_txn::activity::LockWait;
 use weir_txn::outcome::{Outcome, Tag};
-use weir_txn::relation_locks::Patience;
+use weir_txn::relation_locks::{Holdings, Patience};
 use weir_txn::statement::Prepared;
 use weir_txn::writes::verb;
 use weir_types::{Change, Error, Result, SqlState, TableId};
@@ -89,8 +89,10 @@ impl Session {
         let mut read = BTreeSet::new();
         loop {
             self.open_implicit();
+            let earlier = &self.relation_locks.savepoint();
             let run = async {
-                let staging = self.stage_write((statement, input), (&mut read, false)).await?;
+                let staging =
+                    self.stage_write((statement, input), (&mut read, false), earlier).await?;
                 let Staging::Done(outcome) = staging else {
                     return Ok(None);
                 };
@@ -113,10 +115,12 @@ impl Session {
     }
 
     /// Likewise in a transaction that had changed nothing before. It is also staged if its commit would be refused.
+    /// The transaction's `earlier` statements rely on those locks, or else on all that it has.
     pub(crate) async fn stage_after(
         &mut self,
         outcome: Result<Outcome>,
         (statement, input): (&Prepared, &Input),
+        earlier: Option<Holdings>,
     ) -> Result<Outcome> {
         let Some(error) = self.excess(&statement.last_binding().statement, &outcome) else {
             return outcome;
@@ -124,15 +128,34 @@ impl Session {
         self.data().workspace.transaction.undo_writes();
         self.data().replay.give_up();
         let (mut read, locks_all) = (BTreeSet::new(), self.is_read_committed());
-        let unlocked = self.relation_locks.savepoint();
+        let earlier = &earlier.unwrap_or_else(|| self.relation_locks.savepoint());
         // Each turn but the last adds a table.
         loop {
-            match Box::pin(self.stage_write((statement, input), (&mut read, locks_all))).await? {
+            let staging = self.stage_write((statement, input), (&mut read, locks_all), earlier);
+            match Box::pin(staging).await? {
                 Staging::Done(outcome) => return Ok(outcome),
                 Staging::Impossible => return Err(error),
                 // It asks for all of them at once, since a writer of one may go on to another.
-                Staging::Unlocked => self.relation_locks.roll_back(&unlocked),
+                Staging::Unlocked => {}
             }
+        }
+    }
+
+    /// Gives up the locks that the running statement has taken beyond the `earlier` ones, and what it has read under
+    /// them. It has written nothing, and its client has seen nothing.
+    fn give_up_locks_since(&mut self, earlier: &Holdings) {
+        self.relation_locks.roll_back(earlier);
+        let released = self.relation_locks.roll_back_weak(earlier);
+        if self.executor().is_some() {
+            let unlocked = released.ids().filter(|&id| !self.relation_locks.weak().names(id));
+            let unlocked = unlocked.filter(|&id| !self.relation_locks.strong().names(id));
+            let tables = BTreeSet::from_iter(unlocked.filter_map(|id| match id {
+                ObjectId::Table(table) => Some(table),
+                _ => None,
+            }));
+            let workspace = &mut self.data().workspace;
+            workspace.transaction.forget_reads(&tables);
+            workspace.stop_using(&released);
         }
     }
 
@@ -157,13 +180,18 @@ impl Session {
         &mut self,
         (statement, input): (&Prepared, &Input),
         (read, locks_all): (&mut BTreeSet<TableId>, bool),
+        earlier: &Holdings,
     ) -> Result<Staging> {
         let (guard, since) = (self.guard.clone(), Instant::now());
         let (binding, mut load) = loop {
+            // A migration that it waits for would have to step back for any lock that it kept.
+            self.give_up_locks_since(earlier);
             let binding = self.binding_of_write(statement, input).await?;
             let Some((table, ..)) = target_of(&binding.statement) else {
                 return Ok(Staging::Impossible);
             };
+            // Two that each kept a writer's lock while they waited for the stronger one would deadlock.
+            self.relation_locks.stop_writing_to(table);
             let latest = guard.run(self.worker.latest()).await?;
             if let Some(id) = Load::blocker_of_edit(table, &latest) {
                 guard.wait(since, self.relation_locks.outlast(id)).await?;
@@ -173,8 +201,6 @@ impl Session {
             let others = read.iter().map(|&other| (ObjectId::Table(other), LockMode::Share));
             let wanted =
                 Relations::from_iter(others.chain([(ObjectId::Table(table), LockMode::Exclusive)]));
-            // Two that each kept a writer's lock while they waited for the stronger one would deadlock.
-            self.relation_locks.stop_writing_to(table);
             let waiting = guard.activity.waiting(LockWait::Relation);
             guard.wait(since, self.relation_locks.lock(&wanted, true, Patience::Unlimited)).await?;
             drop(waiting);

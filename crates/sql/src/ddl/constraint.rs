@@ -250,6 +250,8 @@ impl Editor {
             name => name.to_owned(),
         };
         self.claim(table.belongs.schema, &name, false)?;
+        let spare = self.spare_index(table.id, &columns, &weir_plan::Sieve::default());
+        let spare = spare.filter(|_| node.contype() == ConstrType::ConstrUnique);
         Ok(Index {
             name,
             unique: declared.timing == Timing::NotDeferrable,
@@ -261,7 +263,7 @@ impl Editor {
                 options,
                 ..IndexClauses::default()
             },
-            ..Index::new(id, table.id, columns)
+            ..spare.unwrap_or_else(|| Index::new(id, table.id, columns))
         })
     }
 

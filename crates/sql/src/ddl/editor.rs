@@ -40,7 +40,8 @@ pub(super) struct Editor {
     pub rewrite: Option<super::rewrite::Rewrite>,
     /// The tables that it has given new ids, each with its old id and its new.
     pub successors: Vec<(TableId, TableId)>,
-    ids: Ids,
+    pub reuse: super::Reuse,
+    pub ids: Ids,
 }
 
 impl Editor {
@@ -59,6 +60,7 @@ impl Editor {
             notices,
             rewrite,
             successors,
+            reuse: super::Reuse::default(),
             ids: catalog.ids(),
         }
     }

@@ -108,8 +108,9 @@ impl Editor {
         let twins =
             twins.filter(|it| it.implicit && it.columns == columns && it.reordered.is_empty());
         let (whole, narrow): (Vec<_>, Vec<_>) = twins.cloned().partition(|it| it.held.is_none());
-        let index = match whole.first().filter(|_| !unique) {
-            Some(adopted) => Index::clone(adopted),
+        let twin = whole.first().filter(|_| !unique).map(|it| Index::clone(it));
+        let index = match twin.or_else(|| self.spare_index(table.id, &columns, &sieve)) {
+            Some(adopted) => adopted,
             None => Index {
                 replaces: narrow
                     .iter()

@@ -33,6 +33,7 @@ mod outdated;
 mod properties;
 mod renew;
 mod restore;
+mod reuse;
 mod rewrite;
 mod role;
 mod routine;
@@ -77,6 +78,7 @@ pub(crate) use self::restore::{BEGIN as RESTORE_BEGIN, FINISH as RESTORE_FINISH}
 pub use self::restore::{
     MARKER as RESTORE_MARKER, backed_up, fence_of, image, image_in, restore_object, superseded,
 };
+pub use self::reuse::{EarlierCopy, Reuse};
 pub use self::role::{LOG_MIN_DURATION, MAX_SETTINGS};
 pub(crate) use self::sequence::drawn_by;
 pub use self::size::check_size;
@@ -114,6 +116,8 @@ pub struct Ddl {
     pub has_iso_intervals: bool,
     /// Whether every node of its cluster knows [sparse](weir_plan::Sieve) indexes.
     may_be_sparse: bool,
+    /// What an earlier try has built.
+    pub reuse: Reuse,
     /// If it is in a `DO` block, the errors that this passes over.
     tolerated: Option<Vec<SqlState>>,
     /// The query of `CREATE TABLE AS`. Like any other query, it was bound to one catalog.
@@ -213,6 +217,7 @@ impl Ddl {
             checks_bodies: false,
             has_iso_intervals: false,
             may_be_sparse: false,
+            reuse: Reuse::default(),
             tolerated: None,
             origin: Origin::default(),
         })
@@ -355,6 +360,7 @@ impl Ddl {
         let mut editor = Editor::new(catalog, now, advise);
         (editor.zone, editor.check_zones) = (self.zone.clone(), zones::of_checks(&self.text)?);
         editor.is_subscriptions = self.is_subscriptions;
+        editor.begin_with(self.reuse.clone());
         (editor.has_iso_intervals, editor.may_be_sparse) =
             (self.has_iso_intervals, self.may_be_sparse);
         // Nothing may come to depend on another database.

@@ -108,6 +108,7 @@ impl Editor {
         let edits = Succession { old, new, indexes }.edits(&self.catalog);
         self.catalog.apply(&edits);
         self.successors.push((old, new));
+        self.take_up_copy();
         for key in &self.table(new).foreign_keys {
             self.index_references(new, &key.columns)?;
         }

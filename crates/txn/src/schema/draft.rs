@@ -29,7 +29,7 @@ pub struct Request {
     pub role: RoleId,
     /// The privileges that it takes.
     pub needs: Needs,
-    /// What another worker can make it from, if it is a lone statement that may be left to the cluster.
+    /// What another worker can make it from, if it may be left to the cluster.
     pub statement: Option<WaitingStatement>,
 }
 
@@ -54,8 +54,8 @@ impl Environment for WaitingSession<'_> {
 struct WaitingSession<'a>(&'a WaitingStatement);
 
 impl Request {
-    /// The same, as a lone statement with this `text`, from a session in `zone` that has bound it to `catalog`.
-    pub fn alone(self, text: &str, zone: &Zone, catalog: &Catalog) -> Request {
+    /// The same, as a statement with this `text`, from a session in `zone` that has bound it to `catalog`.
+    pub fn with_text(self, text: &str, zone: &Zone, catalog: &Catalog) -> Request {
         // The text of one about a role may have a password.
         let is_kept = text.len() <= MAX_WAITING_BYTES
             && !self.ddl.tag().ends_with("ROLE")
@@ -196,7 +196,8 @@ impl Draft {
 
     /// Adds a statement that runs at the time `now`, unless it fails.
     pub fn stage(&mut self, ddl: &Ddl, now: i64) -> Result<Vec<Notice>> {
-        let ddl = &ddl.clone().in_format(self.origin.state.format);
+        let mut ddl = ddl.clone().in_format(self.origin.state.format);
+        ddl.reuse.spare_indexes = self.origin.state.spare_indexes().collect();
         let Applied { catalog, notices, fill } = ddl.apply(&self.catalog, now, advise)?;
         self.fill = fill.map(Arc::new);
         if ddl.is_restore() {
@@ -227,19 +228,14 @@ impl Draft {
         self.shadows.iter().map(|it| it.migration)
     }
 
-    /// This draft, which is `before` at a later step, with the statement that made `after` of that. Its table has been
-    /// filled meanwhile as `shadow`. Fails if others have made a change that meets the statement.
-    pub fn with_filled(
-        &self,
-        (before, after): (&Draft, &Draft),
-        shadow: ShadowLease,
-        inherited: &[Constraint],
-    ) -> Result<Draft> {
+    /// Whether the statement that made `after` of `before` does the same to this draft, which is `before` at a later
+    /// step. The objects of its `shadow` have been declared meanwhile.
+    pub fn takes_filled(&self, (before, after): (&Draft, &Draft), shadow: &[ObjectId]) -> bool {
         let (ours, mut theirs) =
             (written(&before.catalog, &after.catalog), difference(&before.catalog, &self.catalog));
         // What Weir has removed by itself may be what the statement removes too.
         theirs.retain(|edit| match edit {
-            Edit::Put(object) => !shadow.objects.contains(&object.id()),
+            Edit::Put(object) => !shadow.contains(&object.id()),
             Edit::Remove(id) => {
                 !(ours.contains(edit)
                     && before
@@ -249,15 +245,40 @@ impl Draft {
             }
             _ => true,
         });
-        if !Footprint::can_follow(&ours, &theirs, &before.catalog) {
+        Footprint::can_follow(&ours, &theirs, &before.catalog)
+    }
+
+    /// This draft with that statement, whose table has been filled as `shadow`. Fails unless it [takes](Self::takes_filled) it.
+    pub fn with_filled(
+        &self,
+        (before, after): (&Draft, &Draft),
+        shadow: ShadowLease,
+        inherited: &[Constraint],
+    ) -> Result<Draft> {
+        if !self.takes_filled((before, after), &shadow.objects) {
             return Err(concurrent_change());
         }
-        let mut next = self.clone();
+        let (mut next, ours) = (self.clone(), written(&before.catalog, &after.catalog));
         Arc::make_mut(&mut next.catalog).apply_from(&before.catalog, &ours);
+        // The statement may have reserved ids since this draft's step.
+        if next.catalog.ids() > next.reserved {
+            next.use_ids(after.catalog.ids(), 0);
+        }
         next.remember(after.requests.last().expect("it has the statement").clone(), &self.catalog);
         next.settled.extend_from_slice(inherited);
         next.shadows.push(shadow);
         Ok(next)
+    }
+
+    /// Has the views that the statement between `before` and `after` changes forget the reads that they have learned since.
+    pub fn unlearn(&mut self, (before, after): (&Draft, &Draft)) {
+        let learned = |old: &&Arc<View>| {
+            let later = self.catalog.object(ObjectId::View(old.id)).cloned();
+            after.catalog.view(old.id) != Some(old)
+                && later.is_some_and(|it| is_learned(&Edit::Put(it), &before.catalog))
+        };
+        let views = before.catalog.views().filter(learned).cloned();
+        self.edit(&Vec::from_iter(views.map(Object::View).map(Edit::Put)));
     }
 
     /// Whether the log has set aside every id that it uses.
@@ -289,6 +310,12 @@ impl Draft {
     /// Its transaction's statements.
     pub fn requests(&self) -> &[Request] {
         &self.requests
+    }
+
+    /// The same as another worker can make them, unless one cannot be kept in the log.
+    pub fn statements(&self) -> Option<Vec<WaitingStatement>> {
+        let all: Option<Vec<_>> = self.requests.iter().map(|it| it.statement.clone()).collect();
+        all.filter(|all| all.iter().map(|it| it.text.len()).sum::<usize>() <= MAX_WAITING_BYTES)
     }
 
     /// Whether its edits show all that its statements relied on. They do not if one was skipped, or did

@@ -306,7 +306,7 @@ impl Footprint {
             Object::Index(index) => {
                 self.needs.insert(ObjectId::Table(index.table));
                 self.name_columns_of(index, base);
-                if index.partial.as_ref().is_some_and(|it| it.definition.may_take_whole_rows()) {
+                if index.written_condition().is_some_and(|it| it.definition.may_take_whole_rows()) {
                     self.whole_rows.insert(Name::AllColumns(index.table));
                 }
                 self.claims.extend(
@@ -480,9 +480,11 @@ pub fn sweep(catalog: &Catalog, state: &ClusterState) -> Vec<Edit> {
                 .index(index)
                 .is_some_and(|it| !catalog.beneath(it.table).is_disjoint(&shadows))
     };
+    let spare = BTreeSet::from_iter(state.spare_indexes());
     let is_wanted = |index| {
         let id = ObjectId::Index(index);
         is_on_shadow(index)
+            || catalog.index(index).is_some_and(|it| spare.contains(&it.storage()))
             || running.iter().any(|Footprint { claims, needs, .. }| {
                 needs.contains(&id) || claims.contains(&Claim::Object(id))
             })

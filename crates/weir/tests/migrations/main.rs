@@ -4,6 +4,7 @@ mod commits;
 mod copies;
 mod deadlocks;
 mod guarded;
+mod kept_work;
 mod large_writes;
 mod locks;
 mod materializations;

@@ -63,7 +63,11 @@ fn await_rounds(rounds: &AtomicU64) -> Result<()> {
 }
 
 /// Starts `sql` on `client`, and returns once it has copied its first rows and is held there.
-fn begin_copy(watcher: &mut Client, mut client: Client, sql: &str) -> Result<JoinHandle<String>> {
+pub fn begin_copy(
+    watcher: &mut Client,
+    mut client: Client,
+    sql: &str,
+) -> Result<JoinHandle<String>> {
     watcher.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 1")?;
     let sql = sql.to_owned();
     let statement = thread::spawn(move || code(client.batch_execute(&sql)));
@@ -71,12 +75,12 @@ fn begin_copy(watcher: &mut Client, mut client: Client, sql: &str) -> Result<Joi
     wait_for("the copy", || number(watcher, running)).map(|_| statement)
 }
 
-fn end_copy(watcher: &mut Client, statement: JoinHandle<String>) -> Result<String> {
+pub fn end_copy(watcher: &mut Client, statement: JoinHandle<String>) -> Result<String> {
     watcher.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 0")?;
     Ok(statement.join().unwrap())
 }
 
-fn await_no_migration(client: &mut Client) -> Result<()> {
+pub fn await_no_migration(client: &mut Client) -> Result<()> {
     wait_for("the migrations to end", || {
         ensure!(number(client, "SELECT count(*) FROM weir_migrations")? == 0, "one is running");
         Ok(())
