@@ -22,6 +22,11 @@ const ENTRY_FUEL: u64 = 1 << 28;
 const FUEL_PER_CHANGE: u64 = 1 << 13;
 const FUEL_PER_BYTE: u64 = 32;
 
+/// A few times what it takes to store `changes`.
+pub fn usual_fuel(changes: &Changes) -> u64 {
+    FUEL_PER_CHANGE * changes.len() as u64 + FUEL_PER_BYTE * changes.size() as u64
+}
+
 /// Measures the work on one index for one entry.
 pub struct Allowance {
     meter: Meter,
@@ -30,11 +35,7 @@ pub struct Allowance {
 
 impl Allowance {
     pub fn start(layout: &Layout, changes: &Changes) -> Allowance {
-        let fuel = || {
-            ENTRY_FUEL
-                + FUEL_PER_CHANGE * changes.len() as u64
-                + FUEL_PER_BYTE * changes.size() as u64
-        };
+        let fuel = || ENTRY_FUEL + usual_fuel(changes);
         Allowance { meter: Meter::start(), fuel: layout.can_fail().then(fuel) }
     }
 

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use weir_cluster::ClusterState;
 use weir_plan::{Catalog, Index, RowOrder, SharedMap, Sieve, Table};
-use weir_types::{Digest, IndexId, Key, PackedRow, RowCodec, ShardId, TableId, Value};
+use weir_types::{Digest, IndexId, Key, PackedRow, RowCodec, ShardId, TableId, Value, fuel};
 
 use crate::Bucket;
 use crate::computed::{Computation, Computed, Limit};
 use crate::keys::{self, COLUMNS_AT};
+
+const KEY_BYTE_FUEL: u64 = 4;
 
 /// How one index is stored.
 #[derive(Clone, PartialEq, Eq)]
@@ -141,6 +143,8 @@ impl Layout {
     /// Gives `entry` the stored form of a sort `key`, and its shard.
     #[inline]
     pub fn place(&self, key: &Key, shard_count: u16, entry: &mut Entry) {
+        // A long key is copied and hashed whole, though it is stored short, and may be a default that no row stores.
+        fuel::count(KEY_BYTE_FUEL * key.heap_size() as u64);
         let first = &key.as_bytes()[..Key::column_length(key.as_bytes()).expect("a whole key")];
         let shard = Digest::of(first).shard(shard_count);
         entry.shards = shard.0..shard.0 + 1;

@@ -2,6 +2,7 @@
 //!
 //! Entries are piled by index and shard, which their keys start with. When the piles outgrow the memory, the largest are
 //! each sorted and [spilled](crate::spill) as a *run*. In the end the runs of each pile are merged.
+//! A merge holds a block of each run. A very long entry stays on the disk until it is given.
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::binary_heap::PeekMut;
@@ -25,6 +26,10 @@ const MAX_BLOCK_BYTES: usize = 128 << 10;
 const UNSPILLED_BLOCKS: u64 = 64;
 /// However many sorters there are, each has this part of the memory.
 const MAX_SHARES: usize = 16;
+
+/// Stubs stay in memory, so only an entry that is far longer than its stub has one.
+const MIN_STUBBED_BYTES: u64 = 128 << 10;
+const STUBS_PER_ENTRY: u64 = 256;
 
 /// What it takes to hold a chunk, besides its bytes.
 const CHUNK_OVERHEAD_BYTES: usize = 48;
@@ -63,6 +68,15 @@ pub struct Sorter {
     /// The pile that is being given, and the whole key of the last entry.
     merge: Merge,
     key: Vec<u8>,
+    /// The last entry, if that was a long one.
+    long_entry: Vec<u8>,
+}
+
+/// Some entries of a run.
+struct Stretch {
+    block: Block,
+    /// If the block is one long entry, the same without its value.
+    stub: Option<Box<[u8]>>,
 }
 
 #[derive(Default)]
@@ -70,7 +84,7 @@ struct Pile {
     /// Chunks, and the memory that they take. To keep them in one buffer would copy them each time that it grew.
     unsorted: Vec<Box<[u8]>>,
     held_bytes: usize,
-    runs: Vec<Vec<Block>>,
+    runs: Vec<Vec<Stretch>>,
     /// One more run, of chunks that came in order.
     in_order: Vec<Block>,
     bytes: u64,
@@ -78,8 +92,8 @@ struct Pile {
 
 impl Sorter {
     fn new(spill: Arc<Spill>, memory_bytes: usize, all_bytes: Arc<AtomicU64>) -> Sorter {
-        let (piles, merge, key) = Default::default();
-        Sorter { piles, spill, memory_bytes, all_bytes, held_bytes: 0, bytes: 0, merge, key }
+        let (piles, held_bytes, bytes, merge, key, long_entry) = Default::default();
+        Sorter { piles, spill, memory_bytes, all_bytes, held_bytes, bytes, merge, key, long_entry }
     }
 
     /// The size of all that it has been given.
@@ -186,7 +200,9 @@ impl Sorter {
         self.merge.advance(&self.spill)?;
         while self.merge.0.is_empty() {
             let Some(((index, bucket), mut pile)) = self.piles.pop_first() else { return Ok(None) };
-            pile.runs.push(pile.in_order);
+            pile.runs.push(Vec::from_iter(
+                pile.in_order.into_iter().map(|block| Stretch { block, stub: None }),
+            ));
             self.key = keys::shard_prefix(index, bucket).to_vec();
             let unsorted = std::mem::take(&mut pile.unsorted).concat();
             let mut rest = Vec::with_capacity(unsorted.len());
@@ -196,7 +212,10 @@ impl Sorter {
         let head = &self.merge.0.peek().expect("it is not empty").0;
         self.key.truncate(keys::HEADER);
         self.key.extend_from_slice(head.key());
-        Ok(Some((&self.key, head.value())))
+        let Some(block) = head.unread else { return Ok(Some((&self.key, head.value()))) };
+        self.spill.read(block, &mut self.long_entry)?;
+        let (_, value) = chunks::take(&mut &self.long_entry[..]).expect("no block is empty");
+        Ok(Some((&self.key, value)))
     }
 }
 
@@ -232,7 +251,11 @@ impl Pile {
         let mut merge = Merge::of(Vec::new(), self.runs.split_off(FAN_IN / 2), spill)?;
         let mut run = RunWriter::new(bytes);
         while let Some(Reverse(head)) = merge.0.peek() {
-            run.push(&head.bytes[head.start..head.end], spill)?;
+            let entry = &head.bytes[head.start..head.end];
+            match head.unread {
+                Some(block) => run.push_long(block, entry, spill)?,
+                None => run.push(entry, spill)?,
+            }
             merge.advance(spill)?;
         }
         run.finish(spill).map(|run| self.runs.push(run))
@@ -273,7 +296,7 @@ fn sorted(chunk: &[u8]) -> impl Iterator<Item = &[u8]> {
 
 /// Cuts sorted entries into blocks.
 struct RunWriter {
-    blocks: Vec<Block>,
+    blocks: Vec<Stretch>,
     open: Vec<u8>,
     block_bytes: usize,
 }
@@ -289,21 +312,36 @@ impl RunWriter {
             self.close(spill)?;
         }
         if entry.len() > self.block_bytes {
-            return spill.write(entry).map(|block| self.blocks.push(block));
+            return self.push_long(spill.write(entry)?, entry, spill);
         }
         self.open.extend_from_slice(entry);
         Ok(())
     }
 
+    /// Adds a `block` that is one entry, with the key of `entry`.
+    fn push_long(
+        &mut self,
+        block: Block,
+        mut entry: &[u8],
+        spill: &mut Spill,
+    ) -> Result<(), EngineError> {
+        self.close(spill)?;
+        let ((key, _), mut stub) = (chunks::take(&mut entry).expect("it is an entry"), Vec::new());
+        let has_stub = block.bytes() >= MIN_STUBBED_BYTES + STUBS_PER_ENTRY * key.len() as u64;
+        chunks::push(&mut stub, key, &[]);
+        self.blocks.push(Stretch { block, stub: has_stub.then(|| stub.into()) });
+        Ok(())
+    }
+
     fn close(&mut self, spill: &mut Spill) -> Result<(), EngineError> {
         if !self.open.is_empty() {
-            self.blocks.push(spill.write(&self.open)?);
+            self.blocks.push(Stretch { block: spill.write(&self.open)?, stub: None });
             self.open.clear();
         }
         Ok(())
     }
 
-    fn finish(mut self, spill: &mut Spill) -> Result<Vec<Block>, EngineError> {
+    fn finish(mut self, spill: &mut Spill) -> Result<Vec<Stretch>, EngineError> {
         self.close(spill).map(|()| self.blocks)
     }
 }
@@ -320,11 +358,17 @@ struct Head {
     start: usize,
     key: Range<usize>,
     end: usize,
-    later: std::vec::IntoIter<Block>,
+    /// Where the entry is, if those bytes are only its stub.
+    unread: Option<Block>,
+    later: std::vec::IntoIter<Stretch>,
 }
 
 impl Merge {
-    fn of(in_memory: Vec<u8>, runs: Vec<Vec<Block>>, spill: &Spill) -> Result<Merge, EngineError> {
+    fn of(
+        in_memory: Vec<u8>,
+        runs: Vec<Vec<Stretch>>,
+        spill: &Spill,
+    ) -> Result<Merge, EngineError> {
         let spilled =
             runs.into_iter().map(|run| Head { later: run.into_iter(), ..Head::default() });
         let mut heads = BinaryHeap::new();
@@ -361,8 +405,12 @@ impl Head {
     #[inline]
     fn advance(&mut self, spill: &Spill) -> Result<bool, EngineError> {
         if self.end == self.bytes.len() {
-            let Some(block) = self.later.next() else { return Ok(false) };
-            spill.read(block, &mut self.bytes)?;
+            let Some(Stretch { block, stub }) = self.later.next() else { return Ok(false) };
+            self.unread = stub.is_some().then_some(block);
+            match stub {
+                Some(stub) => self.bytes = stub.into(),
+                None => spill.read(block, &mut self.bytes)?,
+            }
             self.end = 0;
         }
         let mut rest = &self.bytes[self.end..];
@@ -453,5 +501,25 @@ mod tests {
             expected.sort();
             assert!(found == expected);
         }
+    }
+
+    #[test]
+    fn a_merge_of_long_entries_holds_one_at_a_time() {
+        const VALUE_BYTES: usize = 200 << 10;
+        let spill = Arc::new(Spill::new(Arc::new(crate::MemoryEngine::default())));
+        let mut sorter = Sorter::new(spill, 64 << 10, Arc::default());
+        let (count, part) =
+            (FAN_IN as u8 + 20, (IndexId(1), Bucket::of(weir_types::ShardId(0), 1)));
+        for number in (0..count).rev() {
+            let mut chunk = Vec::new();
+            chunks::push(&mut chunk, &[number], &vec![number; VALUE_BYTES]);
+            sorter.add(part, &chunk).unwrap();
+        }
+        for number in 0..count {
+            let (key, value) = sorter.next().unwrap().unwrap();
+            assert!(key[keys::HEADER..] == [number] && value == vec![number; VALUE_BYTES]);
+            assert!(sorter.merge.0.iter().map(|it| it.0.bytes.len()).sum::<usize>() < VALUE_BYTES);
+        }
+        assert!(sorter.next().unwrap().is_none());
     }
 }

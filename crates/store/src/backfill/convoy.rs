@@ -224,7 +224,7 @@ impl Convoys {
             let rows = self.server.clone().rows_for(pull.clone(), Some(bytes)).await;
             // The asker may turn to another replica then.
             let rows = rows.inspect_err(|_| convoy.place(asker, None, &shared.changed))?;
-            drop(_room.split(bytes.saturating_sub(rows.chunks.heap_size() + LEAST_PAGE_BYTES)));
+            drop(_room.split(bytes.saturating_sub(rows.heap_size() + LEAST_PAGE_BYTES)));
             let part = rows.only(&pull.shards);
             convoy.advanced = Instant::now();
             convoy.pages.push(Kept { from: pull.from.clone(), rows, _room });

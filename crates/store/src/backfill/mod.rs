@@ -47,8 +47,9 @@ use weir_types::{IndexId, Position, ShardId};
 use self::convoy::Convoys;
 pub use self::intake::{Cursors, Debts, Intake, Pass};
 pub use self::rest::{Effort, Rest};
-pub use self::scan::{PAGE_BYTES, Pull, Rows};
+pub use self::scan::{PAGE_BYTES, Pull, Rows, UnfinishedRow};
 use self::small::SmallTables;
+use crate::messages::Declined;
 use crate::server::Server;
 use crate::store::Replica;
 
@@ -150,7 +151,15 @@ impl Backfills {
         let (source, surveyed) = (this.clone(), this.clone());
         this.0.replica.endpoint.serve(move |pull: Pull| {
             let source = source.clone();
-            async move { source.0.convoys.answer(pull).await }
+            async move {
+                let rows = source.0.convoys.answer(pull).await?;
+                // Such a backfill waits for the end of an upgrade.
+                let format = source.0.replica.stream.head().state.format;
+                match rows.unfinished.is_some() && format < weir_format::Version(5) {
+                    true => Err(Declined::Overloaded),
+                    false => Ok(rows),
+                }
+            }
         });
         this.0.replica.endpoint.serve(move |survey| surveyed.clone().account(survey));
         let asked = this.0.clone();

@@ -1,6 +1,7 @@
 //! Reads a page of one shard of a table, as entries of some indexes.
 //!
-//! Those are made here, once for all the replicas that will store them.
+//! Those are made here, once for all the replicas that will store them. But one long row can have gigabytes of entries in
+//! many indexes. A page then ends partway through those, and carries the row, from which each replica makes the rest.
 
 use std::ops::ControlFlow;
 
@@ -14,12 +15,16 @@ use crate::chunks::{self, Chunks};
 use crate::history::Version;
 use crate::inflow::{Cursor, Page};
 use crate::keys;
-use crate::layout::Entry;
+use crate::layout::{Entry, Layout};
 use crate::messages::Declined;
 use crate::read::ReadError;
 
 /// A page ends here, however few rows it has, unless very many workers share it.
 pub const PAGE_BYTES: usize = 1 << 20;
+
+/// A page may pass its size by this and one entry, to finish a row. Likewise for its fuel.
+const ROW_BYTES: usize = 4 << 20;
+const ROW_FUEL: u64 = 4 * fuel::PAGE;
 
 /// In place of where a shard's chunks start among those of a page.
 const UNSEEN: u32 = u32::MAX;
@@ -56,23 +61,52 @@ pub struct Rows {
     pub scanned: u64,
     pub resume: Option<Bytes>,
     pub chunks: Chunks<IndexId>,
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub unfinished: Option<UnfinishedRow>,
+}
+
+/// The last row of a page, and the indexes for which the page lacks its entries.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct UnfinishedRow {
+    pub row: Bytes,
+    pub indexes: Vec<IndexId>,
+}
+
+impl UnfinishedRow {
+    /// Its entries for one index, in these `shards` of `count`.
+    pub fn entries(&self, layout: &Layout, (shards, count): (&[ShardId], u16)) -> Chunks<IndexId> {
+        let (mut entry, mut chunk) = (Entry::default(), Vec::new());
+        if !layout.locate(&self.row, count, &mut entry) {
+            return Chunks::default();
+        }
+        layout.encode(&self.row, &mut entry);
+        chunks::push(&mut chunk, &entry.key[keys::HEADER..], &entry.value);
+        let wanted = entry.shards().filter(|shard| shards.contains(shard));
+        wanted.map(|shard| (shard, layout.index, chunk.clone())).collect()
+    }
 }
 
 impl Rows {
     /// The part of the page that is for `shards`.
     pub fn only(&self, shards: &[ShardId]) -> Self {
-        Self { chunks: self.chunks.only(shards), resume: self.resume.clone(), ..*self }
+        let (resume, unfinished) = (self.resume.clone(), self.unfinished.clone());
+        Self { chunks: self.chunks.only(shards), resume, unfinished, ..*self }
+    }
+
+    pub fn heap_size(&self) -> usize {
+        self.chunks.heap_size() + self.unfinished.as_ref().map_or(0, |it| it.row.len())
     }
 
     /// It as the page of the source `shard` that was wanted `from` a key on.
     pub fn into_page(self, shard: ShardId, from: Bytes) -> Page {
-        let Rows { at, baseline, scanned, resume, chunks } = self;
+        let Rows { at, baseline, scanned, resume, chunks, unfinished } = self;
         Page {
             at,
             baseline,
             shard,
             from,
             chunks,
+            unfinished,
             end: Cursor { resume, scanned, lacking: Vec::new() },
         }
     }
@@ -95,16 +129,15 @@ impl Version {
         }
         let (prefix, count) =
             (&keys::shard_prefix(primary.index, self.bucket(pull.source))[..], self.shard_count);
-        let mut page =
-            Rows { at, baseline: at, scanned: 0, resume: None, chunks: Chunks::default() };
+        let (resume, chunks, unfinished) = Default::default();
+        let mut page = Rows { at, baseline: at, scanned: 0, resume, chunks, unfinished };
         // Among thousands of shards, a short page has entries for few.
         let (mut piles, mut places) = (Vec::new(), vec![UNSEEN; count.into()]);
         let (mut entry, mut buffer, mut bytes) = (Entry::default(), Vec::new(), 0);
         let (max_rows, meter) =
             (pull.max_rows.min(self.rows.rows_per_page() as u64), Meter::start());
-        let is_computed = layouts.iter().any(|layout| layout.computation.is_some());
         self.rows.scan_once(prefix, prefix.max(&pull.from), &mut |key, value| {
-            let is_spent = is_computed && page.scanned > 0 && meter.spent() >= fuel::PAGE;
+            let is_spent = page.scanned > 0 && meter.spent() >= fuel::PAGE;
             if page.scanned >= max_rows || bytes >= max_bytes || is_spent {
                 page.resume = Some(Bytes::copy_from_slice(key));
                 return ControlFlow::Break(());
@@ -112,6 +145,11 @@ impl Version {
             page.scanned += 1;
             let row = primary.row(key, value, &mut buffer);
             for (nth, layout) in layouts.iter().enumerate() {
+                if nth > 0 && (bytes >= max_bytes + ROW_BYTES || meter.spent() >= ROW_FUEL) {
+                    let (row, indexes) = (Bytes::copy_from_slice(row), pull.indexes[nth..].into());
+                    page.unfinished = Some(UnfinishedRow { row, indexes });
+                    break;
+                }
                 let shards = layout.locate(row, count, &mut entry).then(|| entry.shards());
                 for shard in shards.into_iter().flatten() {
                     let place = &mut places[usize::from(shard.0)];

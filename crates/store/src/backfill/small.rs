@@ -195,6 +195,7 @@ impl Scan<'_> {
                 shard: sources[0],
                 from,
                 chunks: entries.chunks.clone(),
+                unfinished: None,
                 end: Cursor { scanned, ..Cursor::default() },
             };
             return self.inflow.lock().await.gather(page, &sources).await.then_some(());
@@ -284,7 +285,10 @@ async fn glean(server: Arc<Server>, Glean(name, sources): Glean, scale: u32) -> 
         };
         let page = server.clone().rows_for(pull, Some(MAX_BYTES)).await.ok()?;
         bytes += page.chunks.bytes();
-        if page.resume.is_some() || bytes > MAX_BYTES * scale as usize / FANOUT {
+        if page.resume.is_some()
+            || page.unfinished.is_some()
+            || bytes > MAX_BYTES * scale as usize / FANOUT
+        {
             return Some(Table::Large);
         }
         let (read, baseline, scanned) = ((page.at, page.at), page.baseline, page.scanned);

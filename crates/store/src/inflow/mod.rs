@@ -27,7 +27,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Backfills;
 use crate::Bucket;
-use crate::backfill::{Pass, Rest};
+use crate::backfill::{Pass, Rest, UnfinishedRow};
 use crate::chunks::Chunks;
 use crate::sorter::Sorter;
 use crate::writer::Writer;
@@ -76,6 +76,7 @@ pub struct Page {
     pub shard: ShardId,
     pub from: Bytes,
     pub chunks: Chunks<IndexId>,
+    pub unfinished: Option<UnfinishedRow>,
     pub end: Cursor,
 }
 
@@ -238,6 +239,7 @@ impl Inflow {
         cursor.lacking.append(&mut page.end.lacking);
         // The reply that it is a slice of is large.
         cursor.resume = page.end.resume.as_deref().map(Bytes::copy_from_slice);
+        let mut wanted = Vec::new();
         match &self.purpose {
             Purpose::Backfill(passes) => {
                 if Instant::now() >= gathered.next_report && self.delivering.is_none() {
@@ -246,8 +248,9 @@ impl Inflow {
                     gathered.next_report = Instant::now() + interval.max(REPORT_INTERVAL.0);
                     writer.expect(passes, &gathered.cursors);
                 }
-                let wanted = passes.iter().find_map(|&pass| writer.intake().shards(pass));
-                page.chunks = page.chunks.only(&wanted.unwrap_or_default());
+                wanted =
+                    passes.iter().find_map(|&it| writer.intake().shards(it)).unwrap_or_default();
+                page.chunks = page.chunks.only(&wanted);
             }
             Purpose::Copy if cursor.resume.is_none() => {
                 // A little is stored by batches, which gain nothing by waiting.
@@ -260,7 +263,39 @@ impl Inflow {
         }
         let count = writer.shard_count();
         drop(writer);
-        page.chunks.is_empty() || self.sort(page.chunks, count).await
+        let is_sorted = page.chunks.is_empty() || self.sort(page.chunks, count).await;
+        match page.unfinished {
+            Some(row) if is_sorted => self.finish_row(row.into(), (wanted.into(), count)).await,
+            _ => is_sorted,
+        }
+    }
+
+    /// Makes and sorts the entries that a page lacks, one index at a time. Says whether it has.
+    async fn finish_row(
+        &mut self,
+        row: Arc<UnfinishedRow>,
+        (shards, count): (Arc<[ShardId]>, u16),
+    ) -> bool {
+        let backfills = self.backfills.clone();
+        let replica = backfills.replica();
+        for &index in &row.indexes {
+            let writer = replica.writer.lock().await;
+            // The writer remembers its keys only for a while.
+            self.follow(&writer);
+            let layout = writer.layout_of(index).cloned();
+            drop(writer);
+            if self.gathered.is_none() {
+                return false;
+            }
+            let Some(layout) = layout else { continue };
+            let (row, shards) = (row.clone(), shards.clone());
+            let make = replica.host.when_idle(move || row.entries(&layout, (&shards, count)));
+            let chunks = self.rest.after(&backfills, make).await;
+            if !self.sort(chunks, count).await {
+                return false;
+            }
+        }
+        true
     }
 
     /// Gives the sorter some `chunks`, of shards of which there are `count`. Says whether it took them.

@@ -145,7 +145,15 @@ async fn copy(
             let (rows, bytes, RawPage { chunks, lacking, resume }) =
                 (page.rows(), page.bytes(), page);
             let end = Cursor { resume, lacking, scanned: 0 };
-            let page = Page { at, baseline: since, shard, from: from.clone(), chunks, end };
+            let page = Page {
+                at,
+                baseline: since,
+                shard,
+                from: from.clone(),
+                chunks,
+                unfinished: None,
+                end,
+            };
             if !inflow.lock().await.add(page, Duration::ZERO).await {
                 break;
             }

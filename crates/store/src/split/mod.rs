@@ -77,7 +77,10 @@ async fn add_page(
     let end = Cursor { resume: page.resume, ..Cursor::default() };
     Some(
         inflow
-            .add(Page { at, baseline, shard, from, chunks: page.chunks, end }, began.elapsed())
+            .add(
+                Page { at, baseline, shard, from, chunks: page.chunks, unfinished: None, end },
+                began.elapsed(),
+            )
             .await,
     )
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use weir_types::ShardId;
+use weir_types::fuel::{self, Meter};
 
 use super::Manifest;
 use super::checks::{Check, Checks};
@@ -204,7 +205,8 @@ impl Inspection {
         room: &mut usize,
     ) -> Result<bool, EngineError> {
         let has_own_files = part.records.bytes() >= self.file_bytes;
-        while part.unread.is_none() && *room > 0 {
+        let meter = Meter::start();
+        while part.unread.is_none() && *room > 0 && meter.spent() < fuel::PAGE {
             let Some((key, value)) = part.records.next()? else { return Ok(true) };
             *room = room.saturating_sub(1 + value.len() / BYTES_PER_RECORD);
             if let Some(check) = part.check.as_mut().filter(|_| value != REMOVAL) {

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use weir_cluster::{ClusterState, MigrationId};
 use weir_plan::Changes;
-use weir_types::ShardId;
+use weir_types::{ShardId, fuel};
 
 use super::checks::Checks;
 use super::{Finding, Inspection, Manifest, Packed};
+use crate::abandoned;
 use crate::engine::{Engine, EngineError};
 
 /// What this replica knows of the loads that it has been asked to inspect. Whatever might make an
@@ -85,19 +86,29 @@ impl Inspections {
     }
 
     /// Checks the changes that have just been written to `engine`.
+    ///
+    /// All tables wait for this, and the `WHERE` of a unique index may cost anything. So an inspection whose checks run out
+    /// of fuel is void, and the next one sees those changes on the disk.
     pub fn follow(&mut self, changes: &Changes, engine: &dyn Engine) -> Result<(), EngineError> {
-        let mut snapshot = None;
-        for Watch { manifest, checked, checks, .. } in self.loads.values() {
+        let (mut snapshot, mut outcome) = (None, Ok(()));
+        let mut check = |Watch { manifest, checked, checks, .. }: &Watch| {
             for slot in &manifest.slots {
-                let threats = changes.iter().filter_map(|change| slot.threat(&change));
+                let has_fuel = |_: &_| fuel::spend(0).is_ok();
+                let threats = changes.iter().take_while(has_fuel).filter_map(|it| slot.threat(&it));
                 for key in threats.filter(|key| checked.contains(&key.shard(manifest.shard_count)))
                 {
                     let disk = &**snapshot.get_or_insert_with(|| engine.snapshot());
                     checks.lock().threaten(slot, key, disk)?;
                 }
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        let allowance = fuel::PAGE + abandoned::usual_fuel(changes);
+        self.loads.retain(|_, watch| {
+            let checked = fuel::within(allowance, || check(watch));
+            checked.map(|it| outcome = outcome.clone().and(it)).is_some()
+        });
+        outcome
     }
 
     /// Gives up the rows of a load that is being added to its table, if they are ready. They are in no entry

@@ -10,6 +10,7 @@ use crate::backfill::Pass;
 use crate::engine::{Batch, DeferringEngine};
 use crate::holdings::Holding;
 use crate::inflow::{Cursor, Cursors, Purpose};
+use crate::layout::Layout;
 use crate::sorter::Sorter;
 
 impl Writer {
@@ -46,6 +47,10 @@ impl Writer {
 
     pub fn has_index(&self, storage: IndexId) -> bool {
         self.schema.has(storage)
+    }
+
+    pub fn layout_of(&self, storage: IndexId) -> Option<&Layout> {
+        self.schema.stored(storage)
     }
 
     /// The storage of the primary key that the rows of an index are made from.
