@@ -13,9 +13,12 @@ use weir_cluster::{Backfill, ClusterState, Command, CommitRequestId};
 use weir_plan::{Catalog, Constraint, Index, LockMode, Object, ObjectId, Read, Relations, Table};
 use weir_planted::Bug;
 use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128_with_seed};
 
 use crate::verdict::Verdict;
+
+/// To hash each prefix of a shorter key from its start is quicker than to set up a hash that goes on.
+const LONG_KEY_BYTES: usize = 512;
 
 /// Stands for the rows with certain values in the leading columns of an index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -38,6 +41,23 @@ impl Token {
         Self::hash(prefix, salt.into().0)
     }
 
+    /// Gives `visit` the token of each run of leading columns of `key`, in time that is linear in its length.
+    pub(crate) fn for_prefixes(salt: impl Into<Salt>, key: &Key, mut visit: impl FnMut(Token)) {
+        let (salt, mut end) = (salt.into(), 0);
+        if key.as_bytes().len() < LONG_KEY_BYTES {
+            for column in key.columns() {
+                end += column.len();
+                visit(Token::new(salt, &key.as_bytes()[..end]));
+            }
+            return;
+        }
+        let mut hasher = Xxh3::with_seed(salt.0);
+        for column in key.columns() {
+            hasher.update(column);
+            visit(Self::of_hash(hasher.digest128()));
+        }
+    }
+
     /// Stands for a row's giving up `key`.
     fn of_loss(salt: Salt, key: &[u8]) -> Self {
         Self::hash(key, !salt.0)
@@ -57,7 +77,10 @@ impl Token {
     }
 
     fn hash(bytes: &[u8], seed: u64) -> Self {
-        let hash = xxh3_128_with_seed(bytes, seed);
+        Self::of_hash(xxh3_128_with_seed(bytes, seed))
+    }
+
+    fn of_hash(hash: u128) -> Self {
         Self([hash as u64, (hash >> 64) as u64])
     }
 }
@@ -168,11 +191,7 @@ impl Span {
                         tokens.insert(Token::of_loss(salt, key.as_bytes()), self.last);
                     }
                     for key in lost.iter().chain(&after) {
-                        let mut end = 0;
-                        for column in key.columns() {
-                            end += column.len();
-                            tokens.insert(Token::new(salt, &key.as_bytes()[..end]), self.last);
-                        }
+                        Token::for_prefixes(salt, key, |it| _ = tokens.insert(it, self.last));
                     }
                 }
             }
@@ -267,5 +286,17 @@ impl Span {
             ours.extend(theirs);
             ours.retain(|&table, _| catalog.table(table).is_some());
         }
+    }
+}
+
+#[test]
+fn the_prefixes_of_a_long_key_have_the_tokens_that_reads_look_for() {
+    use weir_types::Value;
+    for length in [0, 1, 15, 100, 239, 240, 241, 256, 1023, 1024, 1025, 70_000] {
+        let values = [3, length, 0, 600, length].map(|it| Value::text("x".repeat(it)));
+        let read = |width| Token::new(IndexId(7), Key::of(&values[..width]).as_bytes());
+        let mut written = Vec::new();
+        Token::for_prefixes(IndexId(7), &Key::of(&values), |it| written.push(it));
+        assert_eq!(written, Vec::from_iter((1..=values.len()).map(read)), "{length}");
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use itertools::{Either, Itertools};
 use weir_plan::{Catalog, Index, Table};
-use weir_types::{Change, IndexId, Key, Row, TableId};
+use weir_types::{Change, IndexId, Key, Row, TableId, Value};
 
 /// A primary key of a table.
 pub(crate) type RowId = (TableId, Key);
@@ -118,6 +118,30 @@ impl Overlay {
         old
     }
 
+    /// About how many more bytes it takes, and its rows take once they are packed, if it is [adapted](Self::adapt) to `new`.
+    pub fn growth(&self, old: &Catalog, new: &Catalog) -> usize {
+        let mut bytes = 0;
+        for table in new.tables().filter(|it| !std::ptr::eq(old, new) && self.touches(it.id)) {
+            let indexes = new.indexes_of(table.id).iter();
+            let indexes = Vec::from_iter(indexes.filter(|it| old.index(it.id).is_none()));
+            let width = old.table(table.id).map_or(usize::MAX, |it| it.published_width());
+            let added = table.columns[..table.published_width()].iter().skip(width);
+            let added: usize = added.map(|column| column.missing.heap_size()).sum();
+            if indexes.is_empty() && added == 0 {
+                continue;
+            }
+            let versions = self.versions.range((table.id, Key::EMPTY)..);
+            for (id, version) in versions.take_while(|(id, _)| id.0 == table.id) {
+                let mut row = version.after.clone();
+                row.iter_mut().for_each(|row| keep(row, width, table));
+                bytes += added * version.before.iter().chain(&row).count();
+                bytes +=
+                    indexes.iter().map(|it| entry_bytes(id, row.as_deref(), it)).sum::<usize>();
+            }
+        }
+        bytes
+    }
+
     /// Follows a change to the tables' columns and indexes.
     pub fn adapt(&mut self, old: &Catalog, new: &Catalog, fit: Fit) {
         for (id, mut version) in std::mem::take(self).versions {
@@ -140,6 +164,12 @@ impl Overlay {
         };
         self.versions.iter().filter_map(change).collect()
     }
+}
+
+/// About what an overlay takes to have `row` in `index`. Rows may share a long value, but each key has a copy of it.
+pub(crate) fn entry_bytes(id: &RowId, row: Option<&[Value]>, index: &Index) -> usize {
+    let values = index.columns.iter().filter_map(|&column| row?.get(column));
+    size_of::<(RowId, Version)>() + id.1.heap_size() + values.map(Value::heap_size).sum::<usize>()
 }
 
 /// Makes a row of the first definition of a table into one of the second.

@@ -13,7 +13,7 @@ use weir_plan::{Catalog, Query, Read, Redo, Sequence, SequenceState};
 use weir_types::{Change, Lease, Result, Row, SequenceId, TableId, Value};
 
 use crate::deferral::{Modes, Suspects};
-use crate::overlay::{RowId, Version, fit};
+use crate::overlay::{RowId, Version, entry_bytes, fit};
 use crate::scope::{Scope, Shared};
 use crate::{Budget, LastValues, PlanCache, Planned, Program, Snapshot};
 
@@ -210,6 +210,12 @@ impl Transaction {
         }
     }
 
+    /// Takes the memory that its rows will need in `catalog`, for indexes and defaults that they lack now.
+    pub fn make_room_in(&mut self, catalog: &Catalog) -> Result<()> {
+        let Scope { catalog: old, overlay, .. } = &self.scope;
+        self.lease.grow(overlay.growth(old, catalog))
+    }
+
     /// A transaction of the same session, snapshot and catalog that has read and written nothing.
     pub fn blank(&self) -> Transaction {
         let Shared { snapshot, stored, budget, .. } = &*self.scope.shared;
@@ -398,9 +404,11 @@ impl Transaction {
         loses_key: bool,
     ) -> Result<()> {
         let Scope { catalog, overlay, .. } = &mut self.scope;
-        let entries = catalog.indexes_of(id.0).len() + 2;
         let rows = current.into_iter().chain(&after).map(Row::heap_size).sum::<usize>();
-        self.lease.grow(entries * (size_of::<(RowId, Version)>() + id.1.heap_size()) + rows)?;
+        let indexes = catalog.indexes_of(id.0).iter();
+        let entries: usize = indexes.map(|it| entry_bytes(&id, after.as_deref(), it)).sum();
+        self.lease.grow(2 * (size_of::<(RowId, Version)>() + id.1.heap_size()) + entries + rows)?;
+        weir_types::fuel::count(entries as u64);
         let earlier = overlay.get(&id);
         let before = earlier.map_or(current, |version| version.before.as_ref()).cloned();
         let has_lost_key = loses_key || earlier.is_some_and(|version| version.has_lost_key);

@@ -186,6 +186,7 @@ impl Migrations {
         provisional: &mut Provisional,
         now: i64,
     ) -> Result<()> {
+        transaction.make_room_in(next.catalog())?;
         let before = std::mem::replace(draft, next).catalog().clone();
         transaction.set_catalog(draft.catalog().clone());
         let in_all = Constraint::added(draft.base(), draft.catalog());

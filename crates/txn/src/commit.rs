@@ -25,7 +25,7 @@ use crate::interrupt::Guard;
 use crate::refresh::{MAX_LOST_SNAPSHOTS, Validation};
 use crate::relation_locks::RelationLocks;
 use crate::schema::draft::Draft;
-use crate::size::{check_restorable, check_rows};
+use crate::size::{check_keys, check_restorable, check_rows};
 use crate::workspace::Workspace;
 
 /// A commit that waits is refreshed this often. The log tells one row from another only for the last minute.
@@ -96,6 +96,11 @@ impl Committing {
     pub fn has_used_schema(&self) -> bool {
         !self.workspace.relations().is_empty()
             || self.draft.as_deref().is_some_and(|(draft, _)| !draft.is_shown_by_its_edits())
+    }
+
+    /// The relations whose rows its statements have used.
+    pub fn relations(&self) -> weir_plan::Relations {
+        self.workspace.relations()
     }
 
     /// Whether it has read the system tables.
@@ -223,6 +228,7 @@ impl Committing {
         // Only its own catalog has the tables and columns that it makes.
         let catalog = self.transaction().catalog();
         check_rows(&commit_request.changes, catalog, &state.placement)?;
+        check_keys(&commit_request.changes, catalog)?;
         check_restorable(&commit_request.changes, catalog, &state.placement)?;
         let read_by_statements = commit_request.reads.len();
         commit_request.reads.append(&mut reads);

@@ -2,13 +2,52 @@
 
 use weir_cluster::Placement;
 use weir_log::{CommitRequestSize, check_decoded_row_size, check_row_size};
-use weir_plan::{Catalog, Table};
-use weir_types::{Change, Error, PackedRow, Result, Row, Type, Value};
+use weir_plan::{Catalog, RowOrder, Table};
+use weir_types::{Change, Error, PackedRow, Result, Row, SqlState, Type, Value};
 
 /// A row that takes less memory than this fits in any transaction.
 const SMALL_ROW_BYTES: usize = 1 << 20;
 /// A packed byte takes no more than this once it is decoded.
 const MAX_DECODED_BYTES: usize = 64;
+
+/// The most that the keys of one commit may take in all indexes. The leader and each replica make every one of them,
+/// and cannot pause meanwhile.
+const MAX_KEY_BYTES: usize = 256 << 20;
+
+/// Fails if `changes` would give the leader and the stores too much work, by the count of indexes and the length of their keys.
+pub(crate) fn check_keys(changes: &[Change], catalog: &Catalog) -> Result<()> {
+    let mut bytes = 0;
+    for run in changes.chunk_by(|a, b| a.table == b.table) {
+        let Some(table) = catalog.table(run[0].table) else { continue };
+        let (indexes, rows) = (catalog.indexes_of(table.id), || {
+            run.iter().flat_map(|change| [&change.before, &change.after]).flatten()
+        });
+        // An old row lacks the columns that have been added, and so does any row those that are being added.
+        let missing = || table.columns.iter().map(|it| it.missing.heap_size());
+        let added: usize = missing().sum();
+        let at_most = indexes.len() * rows().map(|it| it.as_bytes().len() + added).sum::<usize>();
+        if at_most <= SMALL_ROW_BYTES {
+            bytes += at_most;
+            continue;
+        }
+        let mut uses = vec![0; table.columns.len()];
+        for index in indexes {
+            RowOrder::of(index, catalog).columns.iter().for_each(|by| uses[by.column] += 1);
+        }
+        for row in rows() {
+            let own = PackedRow::columns_of(row.as_bytes()).map(|it| it.size());
+            let sizes = own.chain(missing().skip(row.width()));
+            bytes += sizes.zip(&uses).map(|(size, uses)| size * uses).sum::<usize>();
+        }
+    }
+    if bytes <= MAX_KEY_BYTES {
+        return Ok(());
+    }
+    let (mebibytes, most) = (bytes >> 20, MAX_KEY_BYTES >> 20);
+    Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the transaction's index keys are too large")
+        .with_detail(format!("They take {mebibytes} MiB in all indexes, and the limit is {most}."))
+        .with_hint("Write fewer rows at a time, or have fewer indexes on long values."))
+}
 
 /// The packed size of a row. The defaults of added columns do not count, so that a row which has grown by them can
 /// still be updated and restored.

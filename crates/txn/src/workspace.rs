@@ -96,6 +96,7 @@ impl Workspace {
         catalog: Arc<Catalog>,
         redos: Vec<Redo>,
     ) -> Result<()> {
+        self.transaction.make_room_in(&catalog)?;
         let at = step.position;
         let (StoreAt { worker, purpose, grant, .. }, stored) =
             (&*self.snapshot, step.state.catalog.clone());

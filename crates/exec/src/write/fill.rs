@@ -42,7 +42,9 @@ impl Transaction {
         let mut writer = Writer::new(self, &context);
         let table = writer.table(id)?;
         let primary = writer.primary(&table);
-        writer.fetch(keys.iter().map(|key| (&*primary, key.clone(), Need::Row)).collect()).await?;
+        writer
+            .fetch_all(keys.iter().map(|key| (&*primary, key.clone(), Need::Row)).collect())
+            .await?;
         let rows = Vec::from_iter(keys.iter().filter_map(|key| writer.holder(&primary, key)));
         writer.store(&table, rows.iter().cloned().map(Edit::delete).collect()).await?;
         writer.keep(Written::default());

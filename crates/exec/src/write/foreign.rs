@@ -230,14 +230,14 @@ impl Writer<'_> {
         references: &[Reference<'_>],
         events: &[Events<'_>],
     ) -> Result<()> {
-        let mut wanted = Vec::new();
+        let mut wanted = self.no_keys();
         for (number, Reference { index, .. }) in references.iter().enumerate() {
             if self.transaction.scope.catalog.may_be_broken(index) {
                 let edits =
                     events.iter().filter(|it| it.numbers.contains(&number)).flat_map(|it| it.edits);
-                wanted.extend(
-                    edits.filter_map(|it| Some((*index, it.disturbs(&index.columns)?, Need::Row))),
-                );
+                for edit in edits {
+                    wanted.add(index, edit.disturbs(&index.columns), Need::Row)?;
+                }
             }
         }
         self.fetch(wanted).await
@@ -273,7 +273,11 @@ impl Writer<'_> {
                 slots.push(slot);
                 let edit = self.follow(reference, loss, row).await?;
                 // One row can be edited many times before the first of those edits is stored.
-                let values = edit.new.as_ref().map_or(0, |new| size_of_val(&new[..]));
+                let values = edit.new.as_ref().map_or(0, |new| {
+                    let generated = child.generated_columns().map(|(column, _)| column);
+                    let made = key.columns.iter().copied().chain(generated);
+                    size_of_val(&new[..]) + made.map(|it| new[it].heap_size()).sum::<usize>()
+                });
                 lease.grow(2 * size_of::<Edit>() + values)?;
                 made.push(edit);
                 pace(made.len()).await;
@@ -350,7 +354,7 @@ impl Writer<'_> {
     /// Fetches every key that `effects` will look for.
     async fn fetch_for_effects(&mut self, catalog: &Catalog, effects: &[Effect<'_>]) -> Result<()> {
         let mut stored = BTreeMap::<TableId, (&Table, Vec<Edit>)>::new();
-        let mut referents = Vec::new();
+        let mut referents = self.no_keys();
         for (at, effect) in effects.iter().enumerate() {
             match effect {
                 Effect::Store(Batch { table, edits }) => {
@@ -360,8 +364,7 @@ impl Writer<'_> {
                 Effect::Check(table, edits) => {
                     for (edit, key) in edits.iter().cartesian_product(&table.foreign_keys) {
                         let wanted = self.checked_key(edit, key);
-                        referents
-                            .extend(wanted.map(|it| (referent(catalog, key), it, Need::Presence)));
+                        referents.add(referent(catalog, key), wanted, Need::Presence)?;
                     }
                 }
                 Effect::Strand(..) | Effect::Fail(_) => {}

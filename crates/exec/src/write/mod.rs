@@ -181,7 +181,9 @@ impl Transaction {
             return Ok(());
         }
         let (primary, mut writer) = (catalog.primary_key(&table), Writer::new(self, context));
-        writer.fetch(keys.iter().map(|key| (&**primary, key.clone(), Need::Row)).collect()).await?;
+        writer
+            .fetch_all(keys.iter().map(|key| (&**primary, key.clone(), Need::Row)).collect())
+            .await?;
         for (at, key) in keys.iter().enumerate() {
             if let Some(row) = writer.holder(primary, key) {
                 writer.lock_keys(&referred, &row, target.wait)?;

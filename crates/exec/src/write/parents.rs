@@ -38,7 +38,7 @@ impl Transaction {
             let mut writer = Writer::new(self, &context);
             writer.defers_nothing = true;
             writer
-                .fetch(
+                .fetch_all(
                     locks.iter().map(|it| (&*it.index, it.key.clone(), Need::Presence)).collect(),
                 )
                 .await?;

@@ -17,8 +17,11 @@ use crate::{Savepoint, Transaction, Written, violation};
 
 /// How many new rows have their keys fetched together.
 const ADDED_ROWS: usize = 8 * BATCH_ROWS;
-/// About what a key takes while it is fetched, with its copies in the lists on the way.
-const FETCHED_BYTES: usize = 5 * size_of::<(IndexId, Key, Vec<Row>)>();
+
+/// About what `key` takes while it is fetched, with its copies in the lists on the way.
+fn fetched_bytes(key: &Key) -> usize {
+    5 * size_of::<(IndexId, Key, Vec<Row>)>() + 2 * key.heap_size()
+}
 
 /// What happens to one row.
 #[derive(Clone)]
@@ -104,6 +107,22 @@ pub(super) enum Need {
     Row,
     /// A reference needs only that some row has the key, so updates of that row do not conflict with it.
     Presence,
+}
+
+/// Keys that are to be fetched. Many rows may share one long value, but each key has a copy of it, so each is charged.
+pub(super) struct WantedKeys<'a> {
+    keys: Vec<(&'a Index, Key, Need)>,
+    lease: Lease,
+}
+
+impl<'a> WantedKeys<'a> {
+    pub fn add(&mut self, index: &'a Index, key: Option<Key>, need: Need) -> Result<()> {
+        let Some(key) = key else { return Ok(()) };
+        fuel::count(key.heap_size() as u64);
+        self.lease.grow(key.heap_size())?;
+        self.keys.push((index, key, need));
+        Ok(())
+    }
 }
 
 pub(super) struct Writer<'a> {
@@ -234,9 +253,9 @@ impl<'a> Writer<'a> {
         while rest.len() > 0 {
             added.extend(self.store(table, rest.by_ref().take(ADDED_ROWS).collect()).await?);
             // The keys that the rows refer to are needed until the statement settles.
-            let known = self.fetched.len();
-            self.fetched.retain(|(index, _), _| is_referred_to(*index));
-            self.lease.resize(self.lease.used() - (known - self.fetched.len()) * FETCHED_BYTES)?;
+            let forgotten = self.fetched.extract_if(|(index, _), _| !is_referred_to(*index));
+            let bytes: usize = forgotten.map(|((_, key), _)| fetched_bytes(&key)).sum();
+            self.lease.resize(self.lease.used() - bytes)?;
         }
         Ok(added)
     }
@@ -296,35 +315,42 @@ impl<'a> Writer<'a> {
     /// Fetches each key that `edits` take on, in a unique index or as a reference.
     pub async fn fetch_for(&mut self, table: &Table, edits: &[Edit]) -> Result<()> {
         let catalog = self.transaction.scope.catalog.clone();
-        let mut wanted = Vec::new();
+        let shared = self.transaction.scope.shared.clone();
+        let mut wanted = self.no_keys();
         for index in catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive()) {
-            let take = |at: usize| {
-                wanted.extend(edits[at].enters(index)?.map(|key| (&**index, key, Need::Row)));
-                Ok(())
-            };
             // A partial index has a predicate to evaluate.
-            self.transaction.scope.shared.for_each(0..edits.len(), take).await?;
+            let take = |at: usize| wanted.add(index, edits[at].enters(index)?, Need::Row);
+            shared.for_each(0..edits.len(), take).await?;
         }
         for key in &table.foreign_keys {
             let index = &**catalog.index(key.references).expect("a foreign key has a referent");
-            let referent = |edit: &Edit| Some((index, edit.gains(&key.columns)?, Need::Presence));
-            wanted.extend(edits.iter().filter_map(referent));
+            let take = |at: usize| wanted.add(index, edits[at].gains(&key.columns), Need::Presence);
+            shared.for_each(0..edits.len(), take).await?;
         }
         self.fetch(wanted).await
     }
 
+    pub fn no_keys<'i>(&self) -> WantedKeys<'i> {
+        WantedKeys { keys: Vec::new(), lease: self.transaction.scope.shared.budget.lease() }
+    }
+
+    /// Fetches some keys that have been made already.
+    pub async fn fetch_all(&mut self, keys: Vec<(&Index, Key, Need)>) -> Result<()> {
+        self.fetch(WantedKeys { keys, ..self.no_keys() }).await
+    }
+
     /// Fetches these keys, but for those that it already has.
-    pub async fn fetch(&mut self, wanted: Vec<(&Index, Key, Need)>) -> Result<()> {
+    pub async fn fetch(&mut self, wanted: WantedKeys<'_>) -> Result<()> {
         let shared = self.transaction.scope.shared.clone();
         let (mut lookups, mut unbuilt) = (Vec::new(), Vec::new());
-        for (at, (index, key, need)) in wanted.into_iter().enumerate() {
+        for (at, (index, key, need)) in wanted.keys.into_iter().enumerate() {
             let name = (index.id, key.clone());
             if need == Need::Row && self.referents.remove(&name) {
                 shared.reads.lock().key(index, &key);
             }
             let Entry::Vacant(entry) = self.fetched.entry(name) else { continue };
             entry.insert(Vec::new());
-            self.lease.grow(FETCHED_BYTES)?;
+            self.lease.grow(fetched_bytes(&key))?;
             if let Some(stored) = shared.stored.index(index.id) {
                 match need {
                     Need::Presence if stored.unique => {

@@ -235,6 +235,7 @@ impl Editor {
         let options = storage::set(&[], &node.options, storage::OF_INDEX)?;
         let included = key_columns(table, &node.including)?;
         let columns = declared.columns(table, &node.keys)?;
+        super::index::check_width(columns.len() + included.len())?;
         check_key_types(columns.iter().map(|&column| &table.columns[column].ty))?;
         let (named_after, label) = match node.contype() {
             ConstrType::ConstrUnique => ([&columns[..], &included].concat(), "key"),

@@ -19,10 +19,14 @@ use crate::ast::{cast, refuse};
 use crate::bind::{self, Text, computed};
 use crate::viewpoint::Viewpoint;
 
+/// As in PostgreSQL.
+const MAX_COLUMNS: usize = 32;
+
 impl Editor {
     pub(super) fn create_index(&mut self, create: &IndexStmt) -> Result<()> {
         storage::check_place(&create.table_space, "")?;
         method::check(create)?;
+        check_width(create.index_params.len() + create.index_including_params.len())?;
         let relation = self.subject(create.relation.as_ref())?;
         let elements = create.index_params.iter().map(|it| Ok(&**cast!(it, IndexElem)));
         let elements: Vec<&IndexElem> = elements.collect::<Result<_>>()?;
@@ -279,6 +283,15 @@ pub(super) fn numbers(names: &[&str], find: impl Fn(&str) -> Option<usize>) -> R
         }
     }
     Ok(numbers)
+}
+
+/// Fails if a new index would have so many `columns`, with those of `INCLUDE`. An older one may have more.
+pub(super) fn check_width(columns: usize) -> Result<()> {
+    if columns > MAX_COLUMNS {
+        let message = format!("cannot use more than {MAX_COLUMNS} columns in an index");
+        return Err(Error::new(SqlState::TOO_MANY_COLUMNS, message));
+    }
+    Ok(())
 }
 
 pub(super) fn check_key_types<'a>(types: impl Iterator<Item = &'a Type>) -> Result<()> {
