@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_format::Version;
-use weir_plan::{Catalog, Constraint, Edit, Object, ObjectId, Sequence, SequenceState};
+use weir_plan::{Catalog, Constraint, Edit, Object, ObjectId, Sequence, SequenceState, SharedMap};
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
 use crate::{
@@ -29,6 +29,8 @@ const EPOCHS_REMEMBERED: usize = 4096;
 /// About what a command copies of the state at the least, and what one edit copies of the catalog's maps.
 const COMMAND_BYTES: usize = 1 << 10;
 const EDIT_BYTES: usize = 12 << 10;
+/// About what a change to one key copies of a map that versions share.
+const PATH_BYTES: usize = 4 << 10;
 /// About what an object takes in all of those maps. However many the edits, they copy no more than that.
 const OBJECT_BYTES: usize = 256;
 /// About what an entry takes in a map or a list that is copied whole.
@@ -62,11 +64,11 @@ pub struct ClusterState {
     outcomes: Arc<VecDeque<(MigrationId, Option<Arc<Error>>)>>,
     /// The sequences that were dropped last, newest first.
     dropped_sequences: Arc<VecDeque<SequenceId>>,
-    drawn: Arc<BTreeMap<SequenceId, u64>>,
-    restarts: Arc<BTreeMap<SequenceId, u64>>,
+    drawn: SharedMap<SequenceId, u64>,
+    restarts: SharedMap<SequenceId, u64>,
     /// How often any sequence has been restarted, or altered.
     pub all_restarts: u64,
-    courses: Arc<BTreeMap<SequenceId, Course>>,
+    courses: SharedMap<SequenceId, Course>,
     /// The tables whose indexes, constraints and cached views release 0.2 may have left wrong, until they have been verified.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub unverified_tables: Arc<BTreeSet<TableId>>,
@@ -315,7 +317,8 @@ impl ClusterState {
                     .sum()
             }
             Command::Publish(_) => self.outcomes.len() * ITEM_BYTES,
-            Command::Reserve { .. } | Command::Restart { .. } => self.drawn.len() * ITEM_BYTES,
+            Command::Reserve { .. } => PATH_BYTES,
+            Command::Restart { .. } => 3 * PATH_BYTES,
             Command::Adjust { .. } | Command::Drain(_) | Command::Shrink(_) => {
                 let shards = usize::from(self.placement.shard_count());
                 (self.placement.workers.len() + shards) * 4 * ITEM_BYTES
@@ -370,7 +373,7 @@ impl ClusterState {
                 self.remember_outcome(*id, Some(Arc::new(abridged(reason))));
             }
             Command::Reserve { sequence, to, .. } => {
-                Arc::make_mut(&mut self.drawn).insert(*sequence, *to);
+                self.drawn.insert(*sequence, *to);
             }
             Command::Restart { sequence, state } => {
                 self.begin_course(self.courses[sequence].sequence.clone(), *state);
@@ -462,13 +465,13 @@ impl ClusterState {
     fn begin_course(&mut self, sequence: Arc<Sequence>, state: SequenceState) {
         let id = sequence.id;
         if self.courses.contains_key(&id) {
-            *Arc::make_mut(&mut self.restarts).entry(id).or_default() += 1;
+            *self.restarts.entry(id).or_default() += 1;
             self.all_restarts += 1;
             // A reservation that is on its way must fail, or it would waste the first values.
-            *Arc::make_mut(&mut self.drawn).entry(id).or_default() += 1;
+            *self.drawn.entry(id).or_default() += 1;
         }
         let course = Course { first: self.drawn(id), state, sequence };
-        Arc::make_mut(&mut self.courses).insert(id, course);
+        self.courses.insert(id, course);
     }
 
     /// Has the draws of a sequence that has been made or altered go by its `new` definition.
@@ -478,7 +481,7 @@ impl ClusterState {
             Some(old) if old.sequence.steps_like(new) => return,
             Some(old) if old.can_follow(new, self.drawn(new.id)) => {
                 let course = Course { sequence: new.clone(), ..*old };
-                return drop(Arc::make_mut(&mut self.courses).insert(new.id, course));
+                return drop(self.courses.insert(new.id, course));
             }
             Some(old) => old.state_before(self.drawn(new.id)),
         };
@@ -510,9 +513,9 @@ impl ClusterState {
             dropped.push_front(id);
             if dropped.len() > DROPPED_SEQUENCES_REMEMBERED {
                 let forgotten = dropped.pop_back().expect("there are many");
-                Arc::make_mut(&mut self.drawn).remove(&forgotten);
-                Arc::make_mut(&mut self.restarts).remove(&forgotten);
-                Arc::make_mut(&mut self.courses).remove(&forgotten);
+                self.drawn.remove(&forgotten);
+                self.restarts.remove(&forgotten);
+                self.courses.remove(&forgotten);
             }
         }
     }

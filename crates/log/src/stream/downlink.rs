@@ -235,6 +235,10 @@ impl Shared {
     }
 }
 
+/// The most that the states of the entries which are decoded together may take. A short entry can make a large state, and
+/// the window counts that only once it has the entry.
+const MAX_STATE_BYTES: usize = 4 << 20;
+
 fn decode(head: &Step, entries: Vec<Encoded>) -> Option<Vec<Slot>> {
     let (mut position, mut state): (Position, _) = (head.position, head.state.clone());
     let slots = entries.into_iter().map(|encoded| {
@@ -247,5 +251,11 @@ fn decode(head: &Step, entries: Vec<Encoded>) -> Option<Vec<Slot>> {
     });
     // The head moves only to a state that remembers it. The rest are fetched again.
     let remembers_head = |slot: &Slot| slot.step.state.lineage.has(head.stamp());
-    slots.take_while(|slot| slot.as_ref().is_none_or(remembers_head)).collect()
+    let mut bytes = 0;
+    let mut has_room = |slot: &Slot| {
+        let before = bytes;
+        bytes += slot.step.state.bytes_added_by(&slot.step.entry);
+        before <= MAX_STATE_BYTES
+    };
+    slots.take_while(|it| it.as_ref().is_none_or(|it| remembers_head(it) && has_room(it))).collect()
 }
