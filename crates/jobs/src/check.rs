@@ -193,7 +193,7 @@ impl Background {
     pub async fn verify(self, constraint: &Constraint, catalog: Arc<Catalog>) -> Result<()> {
         let (grant, now) = (self.migrations.0.grants.grant(), self.step.entry.time);
         let transaction = Transaction::new(Arc::new(self), catalog, grant.budget().clone());
-        let mut turn = grant.turn_to_write();
+        let mut turn = grant.turn_without_locks();
         while let Err(error) = transaction.verify(constraint, now).await {
             turn.wait_after(error).await?;
         }

@@ -5,7 +5,7 @@
 //! [steps back](crate::step_back), which spends the ids of its objects, and its statements are staged again. That is sound
 //! only if its client cannot tell.
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use weir_plan::ObjectId;
 use weir_txn::commit::Committing;
 use weir_txn::follow::harmless;
@@ -29,11 +29,15 @@ impl Migrations {
         locks: &mut RelationLocks,
         guard: &Guard,
     ) -> Result<Draft> {
-        let has_stepped_back = error.code == SqlState::DEADLOCK_DETECTED
-            && (locks.stop_publishing() || locks.is_empty());
+        if error.code != SqlState::DEADLOCK_DETECTED || !is_detached(staged, transaction) {
+            return Err(error);
+        }
+        // Its statements take these again. The locks on what it has read or written must stay.
+        locks.give_up(&staged.locks_to_stage().weak().without(&transaction.relations()));
+        let has_stepped_back = locks.stop_publishing() || locks.is_empty();
         // A lock that it still has may be what closed the cycle, and would do so each time.
         let most = if locks.is_empty() { MAX_STEPS_BACK } else { locks.strong().is_empty().into() };
-        if !has_stepped_back || earlier >= most || !is_detached(staged, transaction) {
+        if !has_stepped_back || earlier >= most {
             return Err(error);
         }
         sleep(HEAD_START).await;
@@ -47,6 +51,11 @@ impl Migrations {
                 };
             }
             if self.make_way((&draft, &draft.locks_to_stage().strong()), locks, guard).await? {
+                continue;
+            }
+            let shared = draft.locks_to_stage().weak();
+            if !locks.try_share(&shared) {
+                guard.wait(Instant::now(), locks.share(&shared)).await?;
                 continue;
             }
             // Other changes of its relations may come first, unless its client has learned how those were.

@@ -68,9 +68,9 @@ impl Connection {
         self.lock_before_reply().await?;
         let mut lease = self.session.lease();
         let begun = self.session.begin_copy(request.statement);
-        let (mut copying, unqueued) = self.wire.meanwhile(begun).await?;
+        let (mut copying, is_unqueued) = self.wire.meanwhile(begun).await?;
         let was_idle = self.session.status() == TransactionStatus::Idle;
-        let copied = Box::pin(self.copy_in((&mut copying, unqueued), &mut lease)).await?;
+        let copied = Box::pin(self.copy_in((&mut copying, is_unqueued), &mut lease)).await?;
         let company = match company {
             Some(company) => company,
             None => self.company().await?,

@@ -78,7 +78,7 @@ use self::batch::ReadBatch;
 use self::cursor::Portals;
 pub use self::cursor::{Params, Portal};
 pub use self::listen::Delivery;
-pub use self::load::{Gathered, Unqueued};
+pub use self::load::Gathered;
 pub(crate) use self::recall::Recalled;
 pub use self::sending::AnswerRoom;
 use self::transaction::Transaction;

@@ -12,7 +12,7 @@ use weir_log::{CommitRequestSize, check_decoded_row_size};
 use weir_plan::{CopyIn, LockMode};
 use weir_txn::activity::LockWait;
 use weir_txn::outcome::{Outcome, Tag};
-use weir_txn::relation_locks::{Holdings, RelationLocks};
+use weir_txn::relation_locks::RelationLocks;
 use weir_txn::statement::{Binding, Prepared, Source};
 use weir_types::{Error, Result, Row, SqlState, Value, fuel};
 
@@ -38,9 +38,6 @@ pub struct Gathered {
     /// The data that they were decoded from.
     pub wire_bytes: usize,
 }
-
-/// A `COPY` that must [queue](Session::queue_copy) before it can be staged, with the locks of its transaction before it.
-pub struct Unqueued(Holdings);
 
 /// About what the defaults and the generated columns of `copy` add to each of `lines`. One long line does not count.
 fn usual_computed_bytes(copy: &CopyIn, lines: &[Row]) -> usize {
@@ -74,36 +71,26 @@ fn computed_bytes(copy: &CopyIn, fields: &[Value]) -> usize {
 }
 
 impl Session {
-    /// Begins a `COPY ... FROM STDIN`. It passes what only a load must wait for, and then says so.
-    pub async fn begin_copy(
-        &mut self,
-        statement: &Prepared,
-    ) -> Result<(Copying, Option<Unqueued>)> {
+    /// Begins a `COPY ... FROM STDIN`. Says whether it has passed what only a load must wait for, and so must
+    /// [queue](Self::queue_copy) before it can be staged.
+    pub async fn begin_copy(&mut self, statement: &Prepared) -> Result<(Copying, bool)> {
         self.check_not_failed(&statement.source)?;
         self.start_clock();
         self.promote_batch();
-        let earlier = self.relation_locks.savepoint();
         let may_stage = !self.has_changed_anything();
         let queues = may_stage && (self.settings.current.stages_copies() || self.is_restoring());
         let (copying, has_passed) = self.admit_copy(&statement.source, queues).await?;
-        Ok((copying, (has_passed && may_stage).then_some(Unqueued(earlier))))
+        Ok((copying, has_passed && may_stage))
     }
 
     /// Begins again a `COPY` that has turned out to be large, after all that it has passed. Its columns may differ then.
-    pub async fn queue_copy(
-        &mut self,
-        begun: &Copying,
-        Unqueued(earlier): Unqueued,
-    ) -> Result<Copying> {
-        self.relation_locks.roll_back_weak(&earlier);
+    pub async fn queue_copy(&mut self, begun: &Copying) -> Result<Copying> {
         Ok(self.admit_copy(&begun.1, true).await?.0)
     }
 
     /// Binds a `COPY` and locks its table. It `queues` behind what is ahead of a load, or else says whether there is any.
     async fn admit_copy(&mut self, source: &Arc<Source>, queues: bool) -> Result<(Copying, bool)> {
         let (worker, since) = (self.worker.clone(), Instant::now());
-        let has_only_read =
-            self.relation_locks.weak().iter().all(|it| it.1 == LockMode::AccessShare);
         loop {
             self.guard.run(worker.latest()).await?;
             let copying = match self.bind_source(source, &self.catalog()).await {
@@ -115,6 +102,12 @@ impl Session {
             };
             self.check_still_allowed(&copying.0)?;
             let table = copying.plan().table;
+            // It may have these from being prepared, or from its first beginning.
+            let unused = copying.0.relations.without(&self.relations_used());
+            self.relation_locks.give_up(&unused);
+            self.relation_locks.end_copy(table);
+            let has_only_read =
+                self.relation_locks.weak().iter().all(|it| it.1 == LockMode::AccessShare);
             let ahead = Load::ahead(table, &worker.stream().head(), &mut self.relation_locks);
             let has_passed = ahead.is_some();
             if let Some(ahead) = ahead.filter(|_| queues) {

@@ -71,9 +71,7 @@ impl Session {
                 self.write_in_transaction(statement, input).await
             }
             Some(_) => {
-                // A batch locks what it has read only with its first write.
-                let has_its_locks = self.in_block() || self.executor().is_none();
-                let earlier = has_its_locks.then(|| self.relation_locks.savepoint());
+                let earlier = &self.relations_used();
                 let outcome = self.write_in_transaction(statement, input).await;
                 self.stage_after(outcome, (statement, input), earlier).await
             }
@@ -100,12 +98,27 @@ impl Session {
         Box::pin(self.write_with_locks(statement, input)).await
     }
 
+    /// Whether an autocommit write that is about to begin can let go of all locks, and so wait for memory as long as that
+    /// takes. Whoever has the memory may be waiting for one. A `COPY` needs its table's columns to stay as they are.
+    pub(crate) fn can_outwait_others(&self, input: &Input) -> bool {
+        !matches!(input, Input::Rows(..)) && !self.locks.locker.has_locks()
+    }
+
+    /// Its place in the line for memory.
+    pub(crate) fn turn_of_autocommit(&self, input: &Input) -> weir_txn::grant::Turn {
+        match self.can_outwait_others(input) {
+            true => self.grant.turn_without_locks(),
+            false => self.grant.turn_to_write(),
+        }
+    }
+
     async fn write_without_locks(
         &mut self,
         statement: &Prepared,
         input: &Input,
     ) -> Result<Outcome> {
-        let mut turn = self.grant.turn_to_write();
+        let lets_go = self.can_outwait_others(input);
+        let mut turn = self.turn_of_autocommit(input);
         // What an update draws for a row should rise with the row's versions.
         let is_insert = matches!(&statement.binding.lock().statement, Statement::Insert(it) if it.on_conflict.as_ref().is_none_or(|it| matches!(it.action, weir_plan::ConflictAction::Nothing)));
         let _recording = is_insert.then(|| self.last_values.record_statement());
@@ -113,6 +126,10 @@ impl Session {
         loop {
             match self.run_write(statement, input, &saved).await {
                 Err(error) if error.code == SqlState::OUT_OF_MEMORY => {
+                    if lets_go {
+                        self.relation_locks.release();
+                        self.locks.contention.release();
+                    }
                     Box::pin(self.guard.run(turn.wait_after(error))).await?;
                 }
                 result => {

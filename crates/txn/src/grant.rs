@@ -8,8 +8,8 @@
 //! Its upqueries and its reads of the store have budgets of their own. If others have filled one of those, it lets go too,
 //! and runs again after a pause. Such statements go one after another, so that they do not all fail again together.
 //!
-//! A write waits for as long as that takes. A read gives up in the end with `57P03`. So does a write
-//! that holds memory while it waits, as in a transaction, since two such could wait for each other.
+//! A write that holds nothing waits for as long as that takes. Any other statement gives up in the end with `57P03`:
+//! whoever has the memory may be waiting for its locks or its memory, and no search for deadlocks sees such a wait.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
@@ -73,9 +73,16 @@ impl MemoryGrant {
         self.account.budget()
     }
 
-    /// The holder's place in the line, for a write.
+    /// The holder's place in the line.
     pub fn turn_to_write(&self) -> Turn {
-        Turn { grant: self.clone(), is_write: true, reserved: 0, deadline: None, settlings: 0 }
+        Turn { grant: self.clone(), is_unlocked: false, reserved: 0, deadline: None, settlings: 0 }
+    }
+
+    /// The same for a write that holds no lock of any kind while it waits.
+    pub fn turn_without_locks(&self) -> Turn {
+        let mut turn = self.turn_to_write();
+        turn.is_unlocked = true;
+        turn
     }
 
     /// The rows of a query, which `start` runs again for as long as few have been given out.
@@ -89,7 +96,6 @@ impl MemoryGrant {
     /// A lease of `bytes`, for which a read that is under way waits its turn.
     pub async fn charge_in_turn(&self, bytes: usize) -> Result<Lease> {
         let mut turn = self.turn_to_write();
-        turn.is_write = false;
         loop {
             match self.budget().charge(bytes) {
                 Err(error) => turn.wait_after(error).await?,
@@ -150,7 +156,6 @@ impl Query {
     /// The next batch. What has been set aside to get it goes back at once, since the client may be slow.
     async fn next(&mut self) -> Result<Option<Vec<Row>>> {
         let mut turn = self.grant.turn_to_write();
-        turn.is_write = false;
         let batch = loop {
             let next = match &mut self.run {
                 Some(run) => run.try_next().await,
@@ -197,7 +202,8 @@ impl Query {
 /// One statement's tries. What has been set aside for it goes back when this is dropped.
 pub struct Turn {
     grant: MemoryGrant,
-    is_write: bool,
+    /// Whether it is of a write that holds no lock while it waits.
+    is_unlocked: bool,
     reserved: usize,
     deadline: Option<Instant>,
     /// How often it has failed with all that can be reserved.
@@ -237,7 +243,7 @@ impl Turn {
     /// When it gives up waiting, if it ever does.
     fn deadline(&mut self) -> Option<Instant> {
         let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + PATIENCE);
-        (!self.is_write || self.grant.account.held() > 0).then_some(deadline)
+        (!self.is_unlocked || self.grant.account.held() > 0).then_some(deadline)
     }
 
     /// Waits for a reserve of `wanted` or, if that is slow to come, of clearly more than `needed`.
@@ -281,8 +287,15 @@ async fn until(deadline: Option<Instant>, wait: impl Future<Output = ()>) -> Res
     Ok(())
 }
 
+const CROWDED: &str = "this worker has no memory free for the statement now";
+
+/// Whether a statement has failed with `error` because others kept the memory that it waited for.
+pub fn is_crowded(error: &Error) -> bool {
+    error.message == CROWDED
+}
+
 pub(crate) fn crowded() -> Error {
-    Error::new(SqlState::CANNOT_CONNECT_NOW, "this worker has no memory free for the statement now")
+    Error::new(SqlState::CANNOT_CONNECT_NOW, CROWDED)
         .with_hint("Retry, on another worker if possible.")
 }
 
@@ -309,7 +322,7 @@ mod tests {
     }
 
     async fn write(grant: MemoryGrant, mebibytes: usize) -> Result<(), SqlState> {
-        let mut turn = grant.turn_to_write();
+        let mut turn = grant.turn_without_locks();
         while let Err(error) = grow_to(mebibytes, grant.budget().clone()).await {
             turn.wait_after(error).await.map_err(|error| error.code)?;
         }

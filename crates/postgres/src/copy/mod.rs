@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use bytes::BytesMut;
 use pgwire::messages::copy::{CopyInResponse, CopyOutResponse};
 use weir_plan::{CopyEncoding, CopyFormat, CopyIn};
-use weir_session::{CopyOut, Copying, Lease, Load, Tag, Unqueued, pace};
+use weir_session::{CopyOut, Copying, Lease, Load, Tag, pace};
 use weir_types::{Error, Result, Row, SqlState, blocking, compact_row};
 
 pub(crate) use self::blame::Batch;
@@ -88,26 +88,26 @@ async fn stage(load: &mut Load, copy: &CopyIn, taken: Batch) -> Result<()> {
 }
 
 impl Connection {
-    /// Asks the client for rows, and takes all that it has. If they are too many for a COPY that is `unqueued`, it waits
+    /// Asks the client for rows, and takes all that it has. If they are too many for a COPY that `is_unqueued`, it waits
     /// for the migration that it has passed, and reads them again by the columns that this has left.
     pub(crate) async fn copy_in(
         &mut self,
-        (copying, unqueued): (&mut Copying, Option<Unqueued>),
+        (copying, is_unqueued): (&mut Copying, bool),
         lease: &mut Lease,
     ) -> Result<Copied> {
         let copy = copying.plan();
         let (format, count, formats) = formats(&copy.format, copy.fields.len());
         self.wire.output.message(CopyInResponse::new(format, count, formats));
         self.wire.flush().await?;
-        let (frames, is_growing) = (VecDeque::new(), unqueued.is_some());
+        let (frames, is_growing) = (VecDeque::new(), is_unqueued);
         let mut kept = KeptData { frames, lease: self.session.lease(), is_growing };
-        if let Some(unqueued) = unqueued {
+        if is_unqueued {
             let held = lease.used();
             if let Some(copied) = self.take_rows(copying, lease, &mut kept).await? {
                 return Ok(copied);
             }
             lease.resize(held)?;
-            *copying = Box::pin(self.session.queue_copy(copying, unqueued)).await?;
+            *copying = Box::pin(self.session.queue_copy(copying)).await?;
             kept.is_growing = false;
         }
         Ok(self.take_rows(copying, lease, &mut kept).await?.expect("it may be staged"))

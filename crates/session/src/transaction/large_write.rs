@@ -15,8 +15,9 @@ use weir_log::CommitRequestSize;
 use weir_plan::{LockMode, ObjectId, Plan, Read, Relations};
 use weir_sql::Statement;
 use weir_txn::activity::LockWait;
+use weir_txn::grant::is_crowded;
 use weir_txn::outcome::{Outcome, Tag};
-use weir_txn::relation_locks::{Holdings, Patience};
+use weir_txn::relation_locks::Patience;
 use weir_txn::statement::Prepared;
 use weir_txn::writes::verb;
 use weir_types::{Change, Error, Result, SqlState, TableId};
@@ -86,10 +87,11 @@ impl Session {
             }
             outcome => return outcome,
         };
-        let mut read = BTreeSet::new();
+        let (mut read, is_patient) = (BTreeSet::new(), self.can_outwait_others(input));
+        let mut turn = self.turn_of_autocommit(input);
         loop {
             self.open_implicit();
-            let earlier = &self.relation_locks.savepoint();
+            let earlier = &Relations::default();
             let run = async {
                 let staging =
                     self.stage_write((statement, input), (&mut read, false), earlier).await?;
@@ -109,18 +111,19 @@ impl Session {
                 }
                 Ok(None) => return Err(error),
                 Err(lost) if lost.code == SqlState::SERIALIZATION_FAILURE => self.guard.check()?,
-                Err(error) => return Err(error),
+                Err(error) if is_patient && is_crowded(&error) => self.guard.check()?,
+                Err(error) => Box::pin(self.guard.run(turn.wait_after(error))).await?,
             }
         }
     }
 
     /// Likewise in a transaction that had changed nothing before. It is also staged if its commit would be refused.
-    /// The transaction's `earlier` statements rely on those locks, or else on all that it has.
+    /// The transaction's `earlier` statements have used those relations.
     pub(crate) async fn stage_after(
         &mut self,
         outcome: Result<Outcome>,
         (statement, input): (&Prepared, &Input),
-        earlier: Option<Holdings>,
+        earlier: &Relations,
     ) -> Result<Outcome> {
         let Some(error) = self.excess(&statement.last_binding().statement, &outcome) else {
             return outcome;
@@ -128,34 +131,45 @@ impl Session {
         self.data().workspace.transaction.undo_writes();
         self.data().replay.give_up();
         let (mut read, locks_all) = (BTreeSet::new(), self.is_read_committed());
-        let earlier = &earlier.unwrap_or_else(|| self.relation_locks.savepoint());
-        // Each turn but the last adds a table.
+        let unlocked = self.relation_locks.savepoint();
+        let mut turn = self.grant.turn_to_write();
+        // Each turn but the last adds a table, or has more memory.
         loop {
             let staging = self.stage_write((statement, input), (&mut read, locks_all), earlier);
-            match Box::pin(staging).await? {
-                Staging::Done(outcome) => return Ok(outcome),
-                Staging::Impossible => return Err(error),
+            match Box::pin(staging).await {
+                Ok(Staging::Done(outcome)) => return Ok(outcome),
+                Ok(Staging::Impossible) => return Err(error),
                 // It asks for all of them at once, since a writer of one may go on to another.
-                Staging::Unlocked => {}
+                Ok(Staging::Unlocked) => self.relation_locks.roll_back(&unlocked),
+                Err(error) => {
+                    self.relation_locks.roll_back(&unlocked);
+                    Box::pin(self.guard.run(turn.wait_after(error))).await?;
+                }
             }
         }
     }
 
-    /// Gives up the locks that the running statement has taken beyond the `earlier` ones, and what it has read under
-    /// them. It has written nothing, and its client has seen nothing.
-    fn give_up_locks_since(&mut self, earlier: &Holdings) {
-        self.relation_locks.roll_back(earlier);
-        let released = self.relation_locks.roll_back_weak(earlier);
+    /// The relations that the open transaction's statements have used. It may have locked more, by preparing others.
+    pub(crate) fn relations_used(&self) -> Relations {
+        let Some(data) = self.transaction.as_ref().and_then(|open| open.data.as_ref()) else {
+            return Relations::default();
+        };
+        data.workspace.relations().iter().chain(data.view_reads.relations().iter()).collect()
+    }
+
+    /// Gives up the locks on the `relations` of the running statement, and what it has read under them, as far as no
+    /// `earlier` one has used them. It has written nothing, and its client has seen nothing.
+    fn give_up_relations(&mut self, relations: &Relations, earlier: &Relations) {
+        let unused = relations.without(earlier);
+        self.relation_locks.give_up(&unused);
         if self.executor().is_some() {
-            let unlocked = released.ids().filter(|&id| !self.relation_locks.weak().names(id));
-            let unlocked = unlocked.filter(|&id| !self.relation_locks.strong().names(id));
-            let tables = BTreeSet::from_iter(unlocked.filter_map(|id| match id {
+            let tables = unused.ids().filter(|&id| !earlier.names(id)).filter_map(|id| match id {
                 ObjectId::Table(table) => Some(table),
                 _ => None,
-            }));
+            });
             let workspace = &mut self.data().workspace;
-            workspace.transaction.forget_reads(&tables);
-            workspace.stop_using(&released);
+            workspace.transaction.forget_reads(&tables.collect());
+            workspace.stop_using(&unused);
         }
     }
 
@@ -180,13 +194,15 @@ impl Session {
         &mut self,
         (statement, input): (&Prepared, &Input),
         (read, locks_all): (&mut BTreeSet<TableId>, bool),
-        earlier: &Holdings,
+        earlier: &Relations,
     ) -> Result<Staging> {
         let (guard, since) = (self.guard.clone(), Instant::now());
+        let unlocked = self.relation_locks.savepoint();
         let (binding, mut load) = loop {
-            // A migration that it waits for would have to step back for any lock that it kept.
-            self.give_up_locks_since(earlier);
             let binding = self.binding_of_write(statement, input).await?;
+            // A migration that it waits for would have to step back for any lock that it kept.
+            self.relation_locks.roll_back(&unlocked);
+            self.give_up_relations(&binding.relations, earlier);
             let Some((table, ..)) = target_of(&binding.statement) else {
                 return Ok(Staging::Impossible);
             };

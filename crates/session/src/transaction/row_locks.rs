@@ -410,6 +410,7 @@ impl Session {
         input: &Input,
     ) -> Result<Outcome> {
         let before = (self.last_values.save(), self.locks.locker.session_locks());
+        let is_patient = self.can_outwait_others(input);
         loop {
             self.open_implicit();
             self.locks.is_batch_locking = true;
@@ -421,6 +422,7 @@ impl Session {
             };
             match run.await {
                 Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => self.roll_back(),
+                Err(error) if is_patient && weir_txn::grant::is_crowded(&error) => self.roll_back(),
                 result => return result,
             }
             self.rewind(&before);

@@ -25,6 +25,13 @@ impl RelationLocks {
         self.keep_weak(self.weak.without(&RelationLocks::of_copy(table)));
     }
 
+    /// Gives up weak locks that nothing rests on, so that no migration has to step back for them while it waits.
+    pub fn give_up(&mut self, unused: &Relations) {
+        if !self.is_explicit {
+            self.keep_weak(self.weak.without(unused));
+        }
+    }
+
     /// Lets loads pass its weak locks until it next asks for any. Its transaction must have written no rows.
     pub fn only_copy(&mut self) {
         if self.is_listed {

@@ -141,19 +141,15 @@ fn a_large_update_in_a_transaction_waits_without_undoing_a_migration() -> Result
     let (cluster, mut admin) = prepared(ROWS)?;
     admin.batch_execute("CREATE SEQUENCE draws; CREATE TABLE other (id int)")?;
     let update = "BEGIN; TABLE other; UPDATE t SET a = a + 1; COMMIT";
-    let (id, _, statement) = stalled(&cluster, "CREATE UNIQUE INDEX one ON t (b)")?;
-    let mut updater = connect(&cluster, 2)?;
+    let (_, _, statement) = stalled(&cluster, "CREATE UNIQUE INDEX one ON t (b)")?;
+    let (mut updater, mut watcher) = (connect(&cluster, 2)?, connect(&cluster, 2)?);
     let updated = until_blocked(&cluster, move || {
         let begun = codes(&mut updater, "BEGIN; UPDATE t SET a = a + 1");
-        format!(
-            "{begun} {} {}",
-            rows(&mut updater, INDEXES).unwrap(),
-            codes(&mut updater, "COMMIT")
-        )
+        let indexes = rows(&mut watcher, INDEXES).unwrap();
+        format!("{begun} {indexes} {}", codes(&mut updater, "COMMIT"))
     })?;
     admin.batch_execute(UNPACED)?;
-    let outcomes = [statement, updated].map(|it| it.join().unwrap());
-    assert_eq!(outcomes, ["ok", "ok ok one t_pkey ok"], "migration {id}");
+    assert_eq!([statement, updated].map(|it| it.join().unwrap()), ["ok", "ok ok one t_pkey ok"]);
 
     let statement = begin_copy(&mut admin, connect(&cluster, 0)?, REWRITE)?;
     let updated = blocked(&cluster, connect(&cluster, 2)?, update)?;
@@ -168,19 +164,17 @@ fn a_rewrite_that_a_load_has_overtaken_copies_again_without_its_locks() -> Resul
     let (cluster, mut admin) = prepared(ROWS)?;
     admin.batch_execute("CREATE SEQUENCE draws")?;
     let statement = begin_copy(&mut admin, connect(&cluster, 0)?, REWRITE)?;
-    let (mut loader, mut pacer) = (connect(&cluster, 2)?, connect(&cluster, 2)?);
+    let mut loader = connect(&cluster, 2)?;
     loader.batch_execute("SET weir.copy = 'staged'; BEGIN; SELECT max(id) FROM t")?;
-    let loaded = until_blocked(&cluster, move || {
-        let loaded = copy(&mut loader, "t", ["-1\t1\t-1".to_owned()].into_iter());
-        pacer.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 1").unwrap();
-        format!("{loaded} {}", codes(&mut loader, "COMMIT"))
-    })?;
+    assert_eq!(copy(&mut loader, "t", ["-1\t1\t-1".to_owned()].into_iter()), "ok");
     admin.batch_execute(UNPACED)?;
-    assert_eq!(loaded.join().unwrap(), "ok ok");
-    wait_for("the second copy", || {
-        ensure!(copies(&mut admin, ROWS + 1000)? == 1, "it has not begun");
-        Ok(())
-    })?;
+    let in_phase = |admin: &mut Client, test: &str| {
+        wait_for(test, || number(admin, &format!("SELECT id FROM weir_migrations WHERE {test}")))
+    };
+    in_phase(&mut admin, "phase = 'waiting'")?;
+    admin.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 1")?;
+    loader.batch_execute("COMMIT")?;
+    in_phase(&mut admin, &format!("phase = 'copying' AND rows_done = {}", ROWS + 1))?;
     admin.batch_execute("SET lock_timeout = '30s'; INSERT INTO t VALUES (-2, 1, -2)")?;
     assert!(!statement.is_finished());
     assert_eq!(end_copy(&mut admin, statement)?, "ok");

@@ -1,5 +1,6 @@
 //! Schema changes on a cluster of real processes, under writes, races and crashes.
 
+mod bulk_work;
 mod commits;
 mod copies;
 mod deadlocks;
