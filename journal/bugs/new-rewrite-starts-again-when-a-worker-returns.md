@@ -1,0 +1,11 @@
+# A rewrite started again when the lowest-numbered worker returned
+
+**Found by** reading the driver of migrations. The same reading showed that a silent worker's lock was taken away only once, so one that it posted again could outlive it.
+
+**Cause.** The lowest-numbered worker that was up ran every waiting statement. The job that ends a lock finished after one success.
+
+**Fix.** The log names the worker that is filling a table, and that keeps the job while it is up. The job that ends a lock runs until the lock is seen to be gone.
+
+**Test.** `a_rewrite_stays_with_its_worker_when_another_returns`, in `crates/weir/tests/migrations/kept_work.rs`. No test forces the race of the lock.
+
+**Cost.** Format 5. A copy still starts again if its own worker dies.
