@@ -253,6 +253,7 @@ impl CommitRequest {
 ///
 /// Each names the state that it expects, so that the leader can refuse one that lost a race.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most entries have no command, and few have two")]
 pub enum Command {
     /// Creates the cluster.
     Init {

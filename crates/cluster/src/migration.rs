@@ -80,7 +80,7 @@ pub struct Migration {
     pub spare_indexes: Vec<IndexId>,
     /// The worker that is filling its tables for the cluster. No other takes over while that is up.
     #[serde(default, with = "weir_format::Since::<5>")]
-    pub filler: Option<Address>,
+    pub filler: Option<WorkerId>,
 }
 
 impl Migration {

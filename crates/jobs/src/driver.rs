@@ -148,9 +148,7 @@ fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeS
         jobs.extend(match &running.migration.holder {
             None if running.migration.waits.is_some() => {
                 // Another worker would begin the copy again.
-                let filler =
-                    running.migration.filler.as_ref().and_then(|it| placement.worker_at(it));
-                let filler = filler.filter(|&it| placement.is_up(it));
+                let filler = running.migration.filler.filter(|&it| placement.is_up(it));
                 filler.map_or(leads, |it| it == me).then_some(Job::Run(id))
             }
             None => (leads && running.is_backfilled()).then_some(Job::Conclude(id)),

@@ -95,8 +95,8 @@ impl Shadow {
             };
             let waiting = &state.migrations.get(&id).ok_or_else(concurrent_change)?.migration;
             let (waits, pid) = (waiting.waits.clone(), waiting.pid);
-            let filler =
-                state.can_resume_migrations().then(|| migrations.0.endpoint.address().clone());
+            let filler = state.placement.worker_at(migrations.0.endpoint.address());
+            let filler = filler.filter(|_| state.can_resume_migrations());
             Ok(Migration { waits, succeeds: Some(id), fills, pid, filler, ..Migration::default() })
         };
         let hold = declare(migrations, filling.guard, |step| {
