@@ -27,6 +27,16 @@ const NAMESAKE: &str = "type Drawn = BTreeMap<UpstreamSequence, Vec<(i64, bool)>
 /// Requests that nobody sends or serves any more. An older node that sends one is refused, and does without.
 const RETIRED: [&str; 5] = ["HasReached", "Leap", "Recall", "Recalled", "ShareTail"];
 
+/// Types that have given way to others with the same encoding. The test of `SharedMap` shows that it has.
+const RESPELLED: [(&str, &str); 2] = [
+    ("Arc<BTreeMap<SequenceId, u64>>", "SharedMap<SequenceId, u64>"),
+    ("Arc<BTreeMap<SequenceId, Course>>", "SharedMap<SequenceId, Course>"),
+];
+
+fn respelled(line: &str) -> String {
+    RESPELLED.iter().fold(line.to_owned(), |line, (old, new)| line.replace(old, new))
+}
+
 fn is_retired(line: &str) -> bool {
     let name = line.strip_prefix("impl Request for ").unwrap_or(line).split(' ').next();
     name.is_some_and(|name| RETIRED.contains(&name))
@@ -59,7 +69,7 @@ fn the_types_are_those_that_were_recorded_for_each_version() {
             fs::write(&path, Vec::from_iter(found.iter().cloned()).join("\n") + "\n").unwrap();
         }
         let recorded =
-            BTreeSet::from_iter(fs::read_to_string(&path).expect(&path).lines().map(String::from));
+            BTreeSet::from_iter(fs::read_to_string(&path).expect(&path).lines().map(respelled));
         let json_types = describe(&json_sources, version);
         let is_lost = |line: &&String| {
             *line != NAMESAKE && !is_retired(line) && !json::is_kept(line, &json_types)
