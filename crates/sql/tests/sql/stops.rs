@@ -61,7 +61,7 @@ fn long_lists_can_be_stopped() {
         "ALTER TABLE t [ADD UNIQUE (a)|,]",
         "ALTER TABLE t [ALTER a SET NOT NULL|,]",
         "ALTER TABLE t [DROP c#|,]",
-        "CREATE INDEX ON t ([c#|,])",
+        "ALTER TABLE t [ADD UNIQUE (id, c#)|,]",
         "DROP TABLE IF EXISTS [u#|,]",
         "DROP ROLE IF EXISTS [r#|,]",
         "GRANT SELECT ON [t|,] TO PUBLIC",
