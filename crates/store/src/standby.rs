@@ -27,8 +27,13 @@ pub fn stand_by(
         return Ok(());
     };
     endpoint.take_id(address.id());
-    let progress =
-        Writer::new(engine, Arc::default(), address, store.records().cloned()).progress();
+    let progress = Writer::new(
+        crate::engine::DeferringEngine::new(engine),
+        Arc::default(),
+        address,
+        store.records().cloned(),
+    )
+    .progress();
     let stream = Stream::start(host, endpoint, config, store.recovered());
     stream.halt();
     stream.report_room(Room { as_of: progress.applied, for_rows: 0, for_deletes: 0, disk: None });
