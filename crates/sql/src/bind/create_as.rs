@@ -44,6 +44,7 @@ impl Binder<'_> {
         let NodeEnum::SelectStmt(select) = ast::node(ast::required(&create.query)?)? else {
             return Err(Error::unsupported("CREATE TABLE AS EXECUTE"));
         };
+        self.follow_domains();
         let rows = self.query(select)?;
         let domain = |column: &Output| {
             let what =

@@ -1,5 +1,6 @@
 //! The names of domains, their checks, and casts to them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pg_query::protobuf::{AExprKind, SubLinkType};
@@ -48,6 +49,17 @@ const KEEP_THEIR_TYPE: [&str; 9] = [
     "unnest",
 ];
 
+/// Functions that make an array of text, whatever their arguments are.
+const MAKE_TEXTS: [&str; 4] =
+    ["regexp_match", "regexp_matches", "regexp_split_to_array", "string_to_array"];
+
+/// The address of an expression's node, and its domain.
+pub(super) type OperandDomain = (usize, Option<Declared>);
+
+fn address(node: &Node) -> usize {
+    std::ptr::from_ref(node).addr()
+}
+
 /// A `CHECK` of a domain with this `base`.
 pub(crate) fn domain_check(
     text: Text,
@@ -79,8 +91,72 @@ impl<'a> Binder<'a> {
         })
     }
 
+    /// From now on, follows domains through calls too. That binds the views beneath again, so few statements ask for it.
+    pub(super) fn follow_domains(&mut self) {
+        self.operand_domains = self.catalog.domains().next().map(|_| Vec::new());
+    }
+
+    /// Settles the domain of `node`, just bound to a value of type `ty`. Its operands' domains start at `first_operand`.
+    pub(super) fn note_domain(&mut self, node: &Node, ty: &Type, first_operand: usize) {
+        // Each of these has said what its domain is.
+        if !matches!(
+            node.node,
+            Some(NodeEnum::ColumnRef(_) | NodeEnum::TypeCast(_) | NodeEnum::SubLink(_))
+        ) {
+            self.last_domain = None;
+        }
+        let operands = self.operand_domains.as_mut().map(|all| all.split_off(first_operand));
+        if self.last_domain.is_none()
+            && (self.has_no_domain(node, ty)
+                || operands.is_some_and(|operands| self.is_given_no_domain(node, &operands)))
+        {
+            self.last_domain = Some(Declared::Plain);
+        }
+        if let Some(all) = &mut self.operand_domains {
+            all.push((address(node), self.last_domain));
+        }
+    }
+
+    /// Whether `declared` is known to be no domain, in a statement that follows them.
+    pub(super) fn is_plain(&self, declared: Option<Declared>) -> bool {
+        self.operand_domains.is_some() && self.resolved(declared) == Some(Declared::Plain)
+    }
+
+    /// Whether `node` could only take a domain from `operands` that have none.
+    fn is_given_no_domain(&self, node: &Node, operands: &[OperandDomain]) -> bool {
+        let plain = |node: &Node| {
+            let node = match &node.node {
+                Some(NodeEnum::SortBy(key)) => key.node.as_deref().unwrap_or(node),
+                Some(NodeEnum::CaseWhen(case)) => case.result.as_deref().unwrap_or(node),
+                _ => node,
+            };
+            let found = operands.iter().rfind(|(at, _)| *at == address(node));
+            found.is_some_and(|(_, declared)| self.is_plain(*declared))
+        };
+        let boxed = |it: &Option<Box<Node>>| it.as_deref().is_none_or(plain);
+        match &node.node {
+            Some(NodeEnum::FuncCall(it)) if it.agg_within_group => it.agg_order.iter().all(plain),
+            Some(NodeEnum::FuncCall(it)) => {
+                ast::builtin_name(&it.funcname).is_ok_and(|name| MAKE_TEXTS.contains(&name))
+                    || it.args.iter().all(plain)
+            }
+            Some(NodeEnum::AExpr(it)) => boxed(&it.lexpr) && boxed(&it.rexpr),
+            // A row is of no domain, but its fields may be.
+            Some(NodeEnum::AIndirection(it)) => {
+                let is_subscript = |it: &Node| matches!(it.node, Some(NodeEnum::AIndices(_)));
+                it.indirection.iter().all(is_subscript) && boxed(&it.arg)
+            }
+            Some(NodeEnum::CollateClause(it)) => boxed(&it.arg),
+            Some(NodeEnum::CaseExpr(it)) => boxed(&it.defresult) || it.args.iter().any(plain),
+            Some(NodeEnum::CoalesceExpr(it)) => it.args.iter().any(plain),
+            Some(NodeEnum::MinMaxExpr(it)) => it.args.iter().any(plain),
+            Some(NodeEnum::AArrayExpr(it)) => it.elements.first().is_some_and(plain),
+            _ => false,
+        }
+    }
+
     /// Whether `node`, which has been bound to a value of type `ty`, is sure to be of no domain in PostgreSQL.
-    pub(super) fn has_no_domain(&self, node: &Node, ty: &Type) -> bool {
+    fn has_no_domain(&self, node: &Node, ty: &Type) -> bool {
         if self.catalog.domains().next().is_none() {
             return true;
         }
@@ -142,14 +218,32 @@ impl<'a> Binder<'a> {
     /// Whether what has been named so far could give a value of a domain over `ty`, or over its elements.
     fn may_meet_domain_over(&self, ty: &Type) -> bool {
         let scalar = |ty: &Type| ty.element().unwrap_or(ty).base();
-        let mut domains = self.catalog.domains().filter(|it| scalar(&it.base.ty) == scalar(ty));
-        let hides_tables = |id: &ObjectId| matches!(id, ObjectId::View(_) | ObjectId::Routine(_));
-        let may_be_any = self.uses.union(&self.mentions).any(hides_tables);
-        domains.any(|domain| {
-            may_be_any
-                || self.mentions.contains(&ObjectId::Domain(domain.id))
-                || self.domains_of_columns.borrow().contains(&domain.id)
-        })
+        let is_over = |id: DomainId| {
+            self.catalog.domain(id).is_some_and(|it| scalar(&it.base.ty) == scalar(ty))
+        };
+        if !self.catalog.domains().any(|it| is_over(it.id)) {
+            return false;
+        }
+        let mut seen = BTreeSet::new();
+        let mut named = Vec::from_iter(self.uses.union(&self.mentions).copied());
+        named.extend(self.domains_of_columns.borrow().iter().copied().map(ObjectId::Domain));
+        while let Some(id) = named.pop() {
+            match id {
+                _ if !seen.insert(id) => {}
+                ObjectId::Domain(id) if is_over(id) => return true,
+                ObjectId::Table(id) => {
+                    let columns = self.catalog.table(id).into_iter().flat_map(|it| &it.columns);
+                    named.extend(columns.filter_map(|it| it.domain).map(ObjectId::Domain));
+                }
+                ObjectId::View(id) => {
+                    let Some(view) = self.catalog.view(id) else { continue };
+                    named.extend(&view.uses);
+                    named.extend(view.definition.vocabulary.iter().map(|known| known.of));
+                }
+                _ => {}
+            }
+        }
+        false
     }
 
     /// The domain that `declared` comes to.
@@ -166,6 +260,7 @@ impl<'a> Binder<'a> {
             let text = Text::Kept(&view.definition);
             let mut binder =
                 Binder { may_lack_session: true, ..Binder::for_text(text, self.catalog) };
+            binder.operand_domains = self.operand_domains.as_ref().map(|_| Vec::new());
             let (rows, _) = binder.define(text, |it, node| it.subselect(node)).ok()?;
             declared = rows.columns.get(column)?.domain;
         }

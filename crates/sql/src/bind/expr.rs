@@ -32,19 +32,11 @@ impl Binder<'_> {
     pub(super) fn expr(&mut self, node: &Node) -> Result<Typed> {
         crate::depth::check_stack()?;
         self.begin_operand();
+        let first_operand = self.operand_domains.as_ref().map_or(0, Vec::len);
         let value = self.operand(node, |binder| {
             binder.bare_expr(node).map_err(|error| binder.blame(node, error))
         })?;
-        // Each of these has said what its domain is.
-        if !matches!(
-            node.node,
-            Some(NodeEnum::ColumnRef(_) | NodeEnum::TypeCast(_) | NodeEnum::SubLink(_))
-        ) {
-            self.last_domain = None;
-        }
-        if self.last_domain.is_none() && self.has_no_domain(node, &value.1) {
-            self.last_domain = Some(Declared::Plain);
-        }
+        self.note_domain(node, &value.1, first_operand);
         self.end_operand(node, &value);
         Ok(value)
     }

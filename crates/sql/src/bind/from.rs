@@ -1,5 +1,6 @@
 //! The items of a `FROM` clause.
 
+use std::iter::repeat;
 use std::sync::Arc;
 
 use pg_query::protobuf::{RangeFunction, RangeSubselect, RangeVar};
@@ -11,6 +12,7 @@ use weir_types::{Error, Result, SqlState, Type};
 use super::Binder;
 use super::collation::Collation;
 use super::deferred::Stage;
+use super::domain::Declared;
 use super::order::Order;
 use super::query::Rows;
 use super::scope::{Relation, Scope};
@@ -199,7 +201,7 @@ impl<'a> Binder<'a> {
             let rows = self.query(&query?)?;
             return Source::of_rows(rows, name, item.alias.as_ref());
         }
-        let (mut collations, mut check) = (Vec::new(), None);
+        let (mut collations, mut check, mut domain) = (Vec::new(), None, None);
         let (kind, args, types, fields) = match self.json_record(node, &item.coldeflist)? {
             Some((objects, fields, test)) => {
                 check = test;
@@ -209,6 +211,11 @@ impl<'a> Binder<'a> {
                 let (kind, args, types) = self.row_function(node, name, &mut collations)?;
                 let fields = super::record::fields(&(Expr::Column(0), types[0].clone()))
                     .filter(|_| types.len() == 1);
+                // Only `unnest` hands on the rows that it is given, whose fields may be of domains.
+                let is_call = matches!(node.node, Some(NodeEnum::FuncCall(_)));
+                let is_plain = (is_call && name != "unnest")
+                    || (fields.is_none() && types.len() == 1 && self.is_plain(self.last_domain));
+                domain = is_plain.then_some(Declared::Plain);
                 if let Some(fields) = &fields {
                     let record = collations.remove(0);
                     refuse(
@@ -246,7 +253,8 @@ impl<'a> Binder<'a> {
             fields.extend(ordinality.then(|| ("ordinality".to_owned(), (Expr::NULL, Type::Int8))));
             let relation =
                 Relation::new(name, fields.into_iter().map(|(name, (_, ty))| (name, ty)))
-                    .collated(collations);
+                    .collated(collations)
+                    .of_domains(repeat(domain));
             return Ok(Source { plan, scope: Scope::of(relation.aliased(alias)?), order });
         }
         let order = kind.map_or_else(Order::default, |_| Order::position(types.len()));
@@ -258,7 +266,8 @@ impl<'a> Binder<'a> {
         let scalar = types.len() == 1 && !ordinality;
         let columns = types.into_iter().map(|ty| (heading.to_owned(), ty));
         let columns = columns.chain(ordinality.then(|| ("ordinality".to_owned(), Type::Int8)));
-        let relation = Relation { scalar, ..Relation::new(name, columns).collated(collations) };
+        let relation = Relation::new(name, columns).collated(collations).of_domains(repeat(domain));
+        let relation = Relation { scalar, ..relation };
         Ok(Source { plan, scope: Scope::of(relation.aliased(alias)?), order })
     }
 

@@ -314,6 +314,8 @@ struct Binder<'a> {
     refusals: foreign::Refusals,
     /// The domain of the expression that was bound last, if it has one.
     last_domain: Option<domain::Declared>,
+    /// Those of the operands of the expressions that are being bound, if they are wanted.
+    operand_domains: Option<Vec<domain::OperandDomain>>,
     /// Those of the tables that have been named so far.
     domains_of_columns: std::cell::RefCell<BTreeSet<weir_types::DomainId>>,
     /// If its implicit casts are being written out, those that it has met.
@@ -404,6 +406,7 @@ impl<'a> Binder<'a> {
             collations: Collations::default(),
             refusals: Default::default(),
             last_domain: None,
+            operand_domains: None,
             domains_of_columns: Default::default(),
             implicit_casts: None,
             uses: BTreeSet::new(),

@@ -12,6 +12,7 @@ use weir_types::{Error, Result, Type, Value};
 
 use super::Binder;
 use super::deferred::{Kind, Stage};
+use super::domain::Declared;
 use super::order::{Order, Origin};
 use super::query::{Output, Rows};
 use crate::algebra::{columns, distinct, filter, truncate};
@@ -69,7 +70,10 @@ impl Binder<'_> {
             SubLinkType::AllSublink => Ok((!self.quantified(link, true)?, Type::Bool)),
             SubLinkType::ArraySublink => {
                 let rows = self.single_column(select)?;
-                self.array_of_rows(rows)
+                let is_plain = self.is_plain(rows.columns[0].domain);
+                let value = self.array_of_rows(rows);
+                self.last_domain = is_plain.then_some(Declared::Plain);
+                return value;
             }
             _ => Err(ast::malformed()),
         };

@@ -1,5 +1,7 @@
 //! Items of `FROM` that are not stored: system tables, and sequences.
 
+use std::iter::repeat;
+
 use pg_query::protobuf::{Alias, SelectStmt, Token};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, Typed};
@@ -7,6 +9,7 @@ use weir_plan::{ObjectId, Plan, Privilege, Sequence};
 use weir_types::{Error, Result, Type, Value};
 
 use super::Binder;
+use super::domain::Declared;
 use super::from::Source;
 use super::scope::{Field, Relation, Scope};
 use crate::algebra::{columns, filter};
@@ -28,6 +31,7 @@ impl Binder<'_> {
             schema: self.viewpoint.name_of(table.schema).to_owned(),
             system_fields: vec![Field::new("tableoid", Type::Oid, width)],
             ..Relation::new(name, table.columns().map(|it| (it.name.to_owned(), it.ty.clone())))
+                .of_domains(repeat(Some(Declared::Plain)))
         };
         Ok(Source::new(plan, Scope::of(relation.declared_as(alias)?)))
     }
@@ -70,7 +74,8 @@ impl Binder<'_> {
         let columns =
             [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];
         let relation =
-            Relation::new(&sequence.name, columns.map(|(name, ty)| (name.to_owned(), ty)));
+            Relation::new(&sequence.name, columns.map(|(name, ty)| (name.to_owned(), ty)))
+                .of_domains(repeat(Some(Declared::Plain)));
         Ok(Source::new(plan, Scope::of(relation.declared_as(alias)?)))
     }
 }

@@ -23,6 +23,7 @@ pub(super) use self::defaults::makers_viewpoint;
 pub(crate) use self::defaults::{Lacking, carry_defaults, check_defaults};
 use super::Binder;
 use super::deferred::{Deferred, Kind, Stage};
+use super::domain::Declared;
 use super::from::Source;
 use super::order::Order;
 use super::query::{Output, Rows, cut_before_effects};
@@ -195,7 +196,8 @@ impl<'a> Binder<'a> {
         let collations = Vec::from_iter(columns.iter().map(collation));
         let mut relation =
             Relation::new(name, columns.into_iter().map(|it| (heading(it.name), it.ty)))
-                .collated(collations);
+                .collated(collations)
+                .of_domains(std::iter::repeat(Some(Declared::Plain)));
         relation.scalar = is_scalar && !item.ordinality;
         if item.ordinality {
             let (name, column) = ("ordinality".to_owned(), plan.width());
