@@ -10,6 +10,8 @@
 
 **Fix.** If the right side of an outer join can fail on a row, no test from outside its view makes the join inner. If that side can be looked up by key, it is, so only for the left rows that remain.
 
-**Cost.** Such a read cannot start from the subquery, and so may read every row of the view. If no index leads to the subquery's rows they are still computed together, for every reader alike, and `docs/security.md` says that a view's own expression can fail on a hidden row.
+A first version kept the join outer for any call, even `lower`, and even if nothing was hidden. An independent test of the fix found lookups that had become scans.
 
-**Test.** `no_test_of_a_reader_has_a_view_fail_on_a_row_that_it_hides` in `crates/exec/tests/exec/views.rs`.
+**Cost.** If a view drops rows, and the right side of its outer join has a cast or a call that can fail, a read cannot start from that side. It may then read every row of the view. If no index leads to the subquery's rows they are still computed together, for every reader alike, and `docs/security.md` says that a view's own expression can fail on a hidden row.
+
+**Test.** `no_test_of_a_reader_has_a_view_fail_on_a_row_that_it_hides` and the one after it in `crates/exec/tests/exec/views.rs`.

@@ -87,7 +87,7 @@ impl Plan {
     /// On the right of an outer join, such a plan is computed only for the left rows that remain. So no test of a
     /// view's reader makes that an inner join, which could start from the right and fail on a row that the view hides.
     pub fn can_fail_on_a_row(&self) -> bool {
-        let fails = |expr: &Expr| expr.can_fail() && !expr.columns().is_empty();
+        let fails = |expr: &Expr| !expr.takes_any_value() && !expr.columns().is_empty();
         self.operators().flat_map(Plan::exprs).any(fails)
     }
 

@@ -244,7 +244,8 @@ impl<'p> Block<'p> {
 
     /// Makes inner joins of the outer ones whose padded rows would be dropped, and gathers the classes.
     ///
-    /// A source that can fail stays outer. It could otherwise be read first, and fail on a row that a view hides.
+    /// A source that can fail stays outer if rows are dropped before it. It could otherwise be read first, and fail on
+    /// a row that a view hides.
     pub fn settle(&mut self) {
         for nth in (0..self.sources.len()).rev() {
             let is_padding = |column: usize| self.sources[nth].columns.contains(&column);
@@ -256,7 +257,7 @@ impl<'p> Block<'p> {
             let Source { kind, plan, .. } = &self.sources[nth];
             if *kind == JoinKind::Left
                 && self.tests.iter().any(rejects)
-                && !plan.can_fail_on_a_row()
+                && !(plan.can_fail_on_a_row() && self.drops_rows_before(nth))
             {
                 self.make_inner(nth);
             }
@@ -269,6 +270,16 @@ impl<'p> Block<'p> {
                 self.tests.push(test);
             }
         }
+    }
+
+    /// Whether the sources before the `nth` may give fewer rows than their tables hold.
+    fn drops_rows_before(&self, nth: usize) -> bool {
+        let is_whole = |source: &Source| match source.kind {
+            JoinKind::Inner => matches!(*source.plan, Plan::Table { .. }),
+            kind => kind == JoinKind::Left,
+        };
+        !self.sources[..nth].iter().all(is_whole)
+            || self.tests.iter().any(|test| test.owner.is_none() && test.after >> nth == 0)
     }
 
     /// Takes out the tests that read no row, and so say whether any need be read.

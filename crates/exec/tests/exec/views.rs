@@ -437,3 +437,25 @@ fn no_test_of_a_reader_has_a_view_fail_on_a_row_that_it_hides() {
         }
     }
 }
+
+#[test]
+fn a_read_starts_from_the_right_of_a_views_outer_join_if_that_can_reveal_nothing() {
+    let mut database = Database::after(
+        "CREATE TABLE users (id int PRIMARY KEY, active bool);
+        CREATE TABLE orders (id int PRIMARY KEY, buyer int, state text); CREATE INDEX ON orders (buyer);
+        INSERT INTO users SELECT g, true FROM generate_series(1, 500) g;
+        INSERT INTO orders SELECT g, g, '1' FROM generate_series(1, 500) g",
+    );
+    for (nth, rest) in
+        ["lower(state) <> 'void' WHERE active", "state::int > 0", "o.id * 2 > 0"].iter().enumerate()
+    {
+        let query =
+            format!("SELECT o.id FROM users u LEFT JOIN orders o ON buyer = u.id AND {rest}");
+        database.run(&format!("CREATE VIEW listing{nth} AS {query}")).unwrap();
+        database.snapshot.take_cost();
+        let rows = database.run(&format!("SELECT id FROM listing{nth} WHERE id = 9"));
+        assert_eq!(rows, Ok(vec!["9".to_owned()]));
+        let (_, rows_read) = database.snapshot.take_cost();
+        assert!(rows_read < 10, "{rest}: {rows_read} rows were read");
+    }
+}
