@@ -21,6 +21,7 @@ mod manifest;
 mod obsolete;
 mod options;
 mod parcel;
+mod read_only;
 mod scratch;
 mod ticks;
 mod tombstones;
@@ -39,11 +40,12 @@ use weir_store::engine::{
 
 use self::files::Files;
 use self::generations::{Generation, Generations, reserve_at};
-pub use self::generations::{checkpoint_in, has_store, read_records};
+pub use self::generations::{checkpoint_in, checkpoints_in, has_store};
 use self::level_zero::LevelZero;
 use self::obsolete::Obsolete;
 use self::options::{MEMTABLES, Sizes, memtable_bytes, options};
 use self::parcel::RocksParcel;
+pub use self::read_only::{open_to_read, read_records};
 use self::scratch::ScratchFile;
 use self::warming::{Warming, has_idle_memory};
 

@@ -124,6 +124,10 @@ impl Seal {
         [words.as_flattened(), &crc32fast::hash(words.as_flattened()).to_le_bytes()].concat()
     }
 
+    fn read(directory: &Path) -> Option<Self> {
+        Self::decode(&fs::read(directory.join(SEAL)).ok()?)
+    }
+
     fn decode(bytes: &[u8]) -> Option<Self> {
         let [number, length, checksum] = bytes.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
         Some(Self { number, length: length as usize, checksum: checksum as u32 })
@@ -133,10 +137,15 @@ impl Seal {
 
 /// Repairs what it can, and fails if RocksDB must not be given the database in `directory`.
 pub fn check(directory: &Path) -> Result<(), EngineError> {
+    Seal::read(directory).map_or(Ok(()), |seal| seal.repair(directory))?;
+    verify(directory)
+}
+
+/// Likewise, but it repairs nothing.
+pub fn verify(directory: &Path) -> Result<(), EngineError> {
     let unreadable =
         |error| super::classify(ErrorKind::IOError, format!("reading the manifest: {error}"));
-    let seal = fs::read(directory.join(SEAL)).ok().and_then(|bytes| Seal::decode(&bytes));
-    seal.map_or(Ok(()), |seal| seal.repair(directory))?;
+    let seal = Seal::read(directory);
     // RocksDB reports a garbled name.
     let Some((number, path)) = current(directory).map_err(unreadable)? else { return Ok(()) };
     let bytes = fs::read(path).map_err(unreadable)?;

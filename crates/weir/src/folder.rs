@@ -4,7 +4,7 @@
 //! is not locked. The file names the holder.
 
 use std::fs::{self, File, Permissions, TryLockError};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -37,20 +37,20 @@ impl Folder {
             File::options().create(true).append(true).open(path.join(LOCK))
         };
         let mut lock = open().with_context(|| format!("cannot use {}", path.display()))?;
-        let deadline = Instant::now() + LOCK_WAIT;
-        while let Err(error) = lock.try_lock() {
-            match error {
-                TryLockError::Error(error) => bail!("cannot lock {}: {error}", path.display()),
-                TryLockError::WouldBlock if Instant::now() > deadline => {
-                    let holder = fs::read_to_string(path.join(LOCK)).unwrap_or_default();
-                    bail!("{} is in use by process {holder}", path.display());
-                }
-                TryLockError::WouldBlock => std::thread::sleep(Duration::from_millis(20)),
-            }
-        }
+        wait_for_lock(path, || lock.try_lock())?;
         // The name is a courtesy, and a full disk is no reason not to start.
         let _ = lock.set_len(0).and_then(|()| write!(lock, "{}", std::process::id()));
         Ok(Folder { path: path.canonicalize()?, _lock: lock })
+    }
+
+    /// Keeps nodes out of the folder until the result is dropped, and writes nothing. A copy may have no lock to take.
+    pub fn lock_to_read(path: &Path) -> Result<Option<File>> {
+        let lock = match File::open(path.join(LOCK)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            lock => lock?,
+        };
+        wait_for_lock(path, || lock.try_lock_shared())?;
+        Ok(Some(lock))
     }
 
     /// Shuts other users out of the folder, whoever made it, and out of the `parts` that it has.
@@ -86,6 +86,21 @@ impl Folder {
     pub fn write(&self, name: &str, contents: &[u8]) -> Result<()> {
         write_whole(&self.join(name), contents)
     }
+}
+
+fn wait_for_lock(path: &Path, try_lock: impl Fn() -> Result<(), TryLockError>) -> Result<()> {
+    let deadline = Instant::now() + LOCK_WAIT;
+    while let Err(error) = try_lock() {
+        match error {
+            TryLockError::Error(error) => bail!("cannot lock {}: {error}", path.display()),
+            TryLockError::WouldBlock if Instant::now() > deadline => {
+                let holder = fs::read_to_string(path.join(LOCK)).unwrap_or_default();
+                bail!("{} is in use by process {holder}", path.display());
+            }
+            TryLockError::WouldBlock => std::thread::sleep(Duration::from_millis(20)),
+        }
+    }
+    Ok(())
 }
 
 /// Writes a file durably, such that a reader finds all of it or none.

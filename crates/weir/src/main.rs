@@ -84,8 +84,9 @@ enum Command {
     /// Lets a restarted voter go ahead without voters that are gone for good. If its disk is not
     /// the one that it last ran with, acknowledged writes may be lost.
     ForceRecovery(admin::ForceRecovery),
-    /// Prints the rows of a table that a stopped worker's folder has, in COPY's text format. It is for a
-    /// table that cannot be read, because no replica has all of a staged write.
+    /// Prints the rows of a table that stopped workers' folders have, in COPY's text format. It is for a
+    /// table that cannot be read, because no replica has all of a staged write. It exits with 0 if it has
+    /// printed every row, and with 3 if it has printed all that any replica has.
     Salvage(salvage::Arguments),
 }
 
@@ -114,15 +115,14 @@ fn run(command: Command) -> ExitCode {
         Command::Certs(certs) => certs.run(),
         Command::ReplaceVoter(replace) => block_on(1, replace.run()),
         Command::ForceRecovery(force) => block_on(1, force.run()),
-        Command::Salvage(salvage) => salvage.run(),
+        Command::Salvage(salvage) => return salvage.run().unwrap_or_else(fail),
     };
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            err!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    outcome.map_or_else(fail, |()| ExitCode::SUCCESS)
+}
+
+fn fail(error: anyhow::Error) -> ExitCode {
+    err!("error: {error:#}");
+    ExitCode::FAILURE
 }
 
 /// A thread for blocking work keeps pages of its own for as long as it lives.

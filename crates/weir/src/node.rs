@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join;
 use rustix::fs::Mode;
 use rustix::process::{Resource, getrlimit, setrlimit, umask};
 use tokio::net::TcpListener;
@@ -24,6 +25,7 @@ use crate::folder::Folder;
 use crate::hangup::Hangups;
 use crate::http::Pages;
 use crate::resources::{Connections, Limits, Memory, watch_resident_size};
+use crate::salvage::LastStop;
 use crate::security::resolve;
 use crate::set_aside;
 
@@ -201,13 +203,21 @@ impl Node {
         if let Some(Role::Worker(worker)) = role.get() {
             worker.sessions().drain().await;
         }
-        if let Some(role) = role.get()
-            && tokio::time::timeout(HAND_OVER_WAIT, role.hand_over()).await.is_err()
-        {
-            tracing::warn!("no other node took over");
-        }
+        let hand_over = async {
+            if let Some(role) = role.get()
+                && tokio::time::timeout(HAND_OVER_WAIT, role.hand_over()).await.is_err()
+            {
+                tracing::warn!("no other node took over");
+            }
+        };
+        let catch_up = async {
+            let Some(Role::Worker(worker)) = role.get() else { return None };
+            tokio::time::timeout(HAND_OVER_WAIT, LastStop::ask(worker.stream())).await.ok()?
+        };
+        let (last_stop, ()) = join(catch_up, hand_over).await;
         if let (Some(Role::Worker(worker)), Some(mark)) = (role.get(), mark)
             && let saving = mark.stop(&host, worker.stream(), worker.shards().save())
+            && let saving = join(saving, LastStop::write(last_stop, &host, folder))
             && tokio::time::timeout(SAVE_WAIT, saving).await.is_err()
         {
             tracing::warn!("the store was not flushed in time; the next start will replay the log");
@@ -247,6 +257,7 @@ impl Node {
         let sql = host.listen(&self.sql).await;
         let sql = sql.with_context(|| format!("cannot bind --sql {}", self.sql))?;
         set_aside::carry_out(folder).context("cannot set the store aside")?;
+        LastStop::forget(folder).context("cannot remove the record of the last stop")?;
         let mark = weir_store_rocks::has_store(&store)
             .and_then(|has_store| FolderMark::open(&folder.join(""), has_store))
             .context("cannot read the folder's mark")?;

@@ -17,6 +17,12 @@ pub fn checkpoint_in(root: &Path, name: u64) -> PathBuf {
     root.join(format!("{CHECKPOINT}{name}"))
 }
 
+/// The names of the checkpoints of the store in `root`.
+pub fn checkpoints_in(root: &Path) -> io::Result<Vec<u64>> {
+    let name = |it: fs::DirEntry| it.file_name().to_str()?.strip_prefix(CHECKPOINT)?.parse().ok();
+    fs::read_dir(root)?.filter_map(|it| it.map(name).transpose()).collect()
+}
+
 impl Generations {
     pub fn checkpoint(&self, name: u64) -> Result<(), EngineError> {
         let folder = checkpoint_in(&self.root, name);
@@ -46,9 +52,7 @@ impl Generations {
     }
 
     pub fn checkpoints(&self) -> io::Result<Vec<u64>> {
-        let name =
-            |it: fs::DirEntry| it.file_name().to_str()?.strip_prefix(CHECKPOINT)?.parse().ok();
-        fs::read_dir(&self.root)?.filter_map(|it| it.map(name).transpose()).collect()
+        checkpoints_in(&self.root)
     }
 
     pub fn remove_checkpoint(&self, name: u64) -> io::Result<()> {

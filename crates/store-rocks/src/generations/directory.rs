@@ -5,12 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::{fs, io};
 
-use rust_rocksdb::{DB, Direction, IteratorMode, Options};
-use weir_store::MemoryEngine;
-use weir_store::engine::{Batch, Engine, EngineError, FORMAT, RECORDS, Write};
+use rust_rocksdb::Options;
+use weir_store::engine::EngineError;
 
 use super::Generation;
-use crate::{engine_error, manifest};
 
 const UNFINISHED: &str = "unfinished-";
 const CORRUPT: &str = "corrupt-";
@@ -59,28 +57,15 @@ impl Directory {
 
 /// Whether `root` has a store for a start to take. Other entries, such as `lost+found`, do not count.
 pub fn has_store(root: &Path) -> io::Result<bool> {
-    Ok(root.exists() && Listing::of(root)?.newest().is_some())
+    Ok(newest_store(root)?.is_some())
 }
 
-/// A store that has the records of the one in `root`, and none of its rows. This writes nothing.
-pub fn read_records(root: &Path) -> Result<MemoryEngine, EngineError> {
-    let (records, mut batch) = (MemoryEngine::default(), Batch::default());
-    let Some(&newest) = Listing::of(root)?.newest() else { return Ok(records) };
-    let (path, mut options) = (root.join(newest.to_string()), Options::default());
-    manifest::check(&path)?;
-    // Otherwise it would load the index of every file.
-    options.set_max_open_files(16);
-    let db = DB::open_for_read_only(&options, path, false).map_err(engine_error)?;
-    for prefix in [FORMAT, RECORDS] {
-        for entry in db.iterator(IteratorMode::From(prefix, Direction::Forward)) {
-            let (key, value) = entry.map_err(engine_error)?;
-            if !key.starts_with(prefix) || !weir_store::is_record(&key) {
-                break;
-            }
-            batch.push(Write::Put(&key, &value));
-        }
+/// The directory of that store.
+pub fn newest_store(root: &Path) -> io::Result<Option<PathBuf>> {
+    if !root.exists() {
+        return Ok(None);
     }
-    records.write(&batch).map(|()| records)
+    Ok(Listing::of(root)?.newest().map(|number| root.join(number.to_string())))
 }
 
 /// The numbers that are in use in a store's folder.

@@ -21,10 +21,10 @@ use parking_lot::{Mutex, RwLock};
 use rust_rocksdb::{DB, Options, ReadOptions, WriteBatch, properties};
 use weir_store::engine::EngineError;
 
-pub use self::checkpoints::checkpoint_in;
+pub use self::checkpoints::{checkpoint_in, checkpoints_in};
 pub use self::database::Generation;
 use self::directory::{Directory, open_newest};
-pub use self::directory::{has_store, read_records};
+pub use self::directory::{has_store, newest_store};
 use self::faults::Faults;
 use self::room::identify_disk;
 pub use self::room::reserve_at;

@@ -7,7 +7,8 @@ use weir_types::{Change, PackedRow, TableId, Type, Value};
 
 use super::*;
 use crate::engine::MemoryEngine;
-use crate::{Salvage, abandoned, chunks};
+use crate::salvage::{Disk, Salvage};
+use crate::{abandoned, chunks};
 
 const ROWS: usize = 100;
 /// The ids of tables. Each has a primary key with the next.
@@ -130,14 +131,18 @@ fn a_split_destroys_no_row_of_a_table_whose_load_no_replica_has() {
     writer.miss_a_load();
     writer.adjust(Adjustment::Split);
 
-    let checkpoint = engine.copy_of_checkpoint(writer.position.0);
-    let (salvage, mut rows) = (Salvage::open(&checkpoint).unwrap(), Vec::new());
-    let table = salvage.state().catalog.table(TableId(LOADED)).unwrap();
-    let keep = |row| {
-        rows.push(row);
-        std::ops::ControlFlow::Continue(())
-    };
-    salvage.read((table, ShardId(0)), false, keep).unwrap();
+    let open = |engine: &MemoryEngine| vec![Disk::open(engine.snapshot()).unwrap()];
+    let checkpoint = open(&engine.copy_of_checkpoint(writer.position.0));
+    let checkpoints = [(writer.position, checkpoint)].into();
+    let (salvage, mut rows) = (Salvage { stores: open(&engine), checkpoints }, Vec::new());
+    let table = salvage.state().unwrap().catalog.table(TableId(LOADED)).unwrap();
+    for heir in [0, 1].map(ShardId) {
+        let keep = |row, _| {
+            rows.push(row);
+            std::ops::ControlFlow::Continue(())
+        };
+        salvage.present(table, heir).unwrap().read(keep).unwrap();
+    }
     assert_eq!(rows, [[Value::Int(7)].into()]);
 }
 
