@@ -40,7 +40,7 @@ pub(crate) fn tokens(text: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 /// All of `text`, as those and what is between them. Each comes with its offset, and whether it is in a comment.
-fn pieces(text: &[u8]) -> impl Iterator<Item = (usize, &[u8], bool)> {
+pub(crate) fn pieces(text: &[u8]) -> impl Iterator<Item = (usize, &[u8], bool)> {
     let (mut at, mut comments) = (0, 0_usize);
     std::iter::from_fn(move || {
         let rest @ [first, ..] = &text[at..] else { return None };

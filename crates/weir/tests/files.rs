@@ -274,6 +274,20 @@ fn migrate_reads_files_as_psql_does() {
     assert_eq!(rows(client, "SELECT s FROM t ORDER BY id"), "it's; -- NULL from stdin;\n\\x café");
 }
 
+#[test]
+fn migrate_gives_a_copy_the_bytes_of_the_file_if_it_names_their_encoding() {
+    let cluster = start();
+    let file =
+        b"CREATE TABLE t (s text);\nCOPY t FROM stdin (ENCODING 'WIN1252');\n1\xfc\x80\n\\.\n\
+                 COPY t FROM stdin;\n2\xfc\x80\n\\.\n";
+    migrate(&cluster, "a.sql", file, &["--encoding=win1252"]).unwrap();
+    let client = &mut cluster.workers[0].connect().unwrap();
+    assert_eq!(rows(client, "SELECT s FROM t ORDER BY s"), "1ü€ 2ü€");
+
+    let empty = b"COPY t FROM stdin (FORMAT csv, HEADER MATCH);\n\\.\n";
+    assert_refused(migrate(&cluster, "b.sql", empty, &[]), "b.sql:2");
+}
+
 /// A cluster whose table `t` has one amount, which is 5.
 fn with_an_amount() -> (Cluster, postgres::Client) {
     let cluster = start();

@@ -5,10 +5,10 @@ mod kind;
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::Token;
-use weir_types::Error;
+use weir_types::{Charset, Error};
 
 pub use self::kind::{Kind, Subject};
-use crate::{Parsed, parse};
+use crate::{Parsed, parse, rescan};
 
 /// One statement of a file.
 #[derive(Debug)]
@@ -27,50 +27,65 @@ pub struct Entry<'a> {
     pub subject: Subject,
     /// For a `COPY ... FROM stdin`, its lines.
     pub data: Option<&'a str>,
+    /// The encoding to send those in. If the statement names one, they go as the bytes that the file had.
+    pub data_charset: Charset,
 }
 
-/// The statements of a file, or an error and the offset of its cause.
-pub fn read(file: &str) -> Result<Vec<Entry<'_>>, (Error, usize)> {
-    let (mut entries, mut start, mut end) = (Vec::new(), 0, 0);
-    let mut lines = file.split_inclusive('\n');
-    while let Some(line) = lines.next() {
-        end += line.len();
-        let is_command = line.trim_start().starts_with('\\');
-        let may_copy = line.contains(';') && ends_with_copy(&file[start..end - line.len()], line);
-        if !is_command && !may_copy {
-            continue;
-        }
-        let sql_end = if is_command { end - line.len() } else { end };
-        match statements(file, start..sql_end) {
-            // The line is within a string or a comment.
-            Err((error, _)) if error.message.starts_with("unterminated") => continue,
-            Err((error, _)) if may_copy && error.message.ends_with("end of input") => continue,
-            some => entries.extend(some?),
-        }
-        if is_command {
-            check_command(line).map_err(|error| (error, sql_end))?;
-        } else if let Some(copy) =
-            entries.last_mut().filter(|it| it.offset >= start && it.data.is_some())
-        {
-            let first = end;
-            for line in lines.by_ref() {
-                end += line.len();
-                if line.trim_end_matches(['\r', '\n']) == "\\." {
-                    break;
+/// The statements of a file that was in `charset`, or an error and the offset of its cause. Each is parsed alone,
+/// so the limits of a statement are none for the file.
+pub fn read(file: &str, charset: Charset) -> Result<Vec<Entry<'_>>, (Error, usize)> {
+    let (mut entries, mut start, mut from) = (Vec::new(), 0, 0);
+    while let Some(at) = next_boundary(file, from) {
+        if file[at..].starts_with('\\') {
+            entries.extend(statements(file, start..at, charset)?);
+            from = end_of_line(file, at);
+            check_command(&file[at..from]).map_err(|error| (error, at))?;
+        } else {
+            from = at + 1;
+            let mut found = match statements(file, start..from, charset) {
+                // The semicolon is within a statement, as in the body of a function.
+                Err((error, _)) if error.message.ends_with("end of input") => continue,
+                found => found?,
+            };
+            if found.iter().any(|it| it.data.is_some()) {
+                let rest_of_line = from..end_of_line(file, at);
+                from = rest_of_line.end;
+                found.extend(statements(file, rest_of_line, charset)?);
+                for data in found.iter_mut().filter_map(|it| it.data.as_mut()) {
+                    (*data, from) = copied_lines(file, from);
                 }
-                copy.data = Some(&file[first..end]);
             }
+            entries.extend(found);
         }
-        start = end;
+        start = from;
     }
-    entries.extend(statements(file, start..file.len())?);
+    entries.extend(statements(file, start..file.len(), charset)?);
     Ok(entries)
 }
 
-/// Whether `line` may end a `COPY ... FROM stdin`.
-fn ends_with_copy(before: &str, line: &str) -> bool {
-    let open = before.rsplit(';').next().unwrap_or_default();
-    [open, line].iter().any(|text| text.to_ascii_lowercase().contains("stdin"))
+/// The next semicolon, or backslash at the start of a line, that is in no string or comment.
+fn next_boundary(file: &str, from: usize) -> Option<usize> {
+    let starts_line = |at: usize| {
+        let before = file[..at].trim_end_matches(|it: char| it != '\n' && it.is_whitespace());
+        before.is_empty() || before.ends_with('\n')
+    };
+    rescan::pieces(&file.as_bytes()[from..]).find_map(|(at, piece, is_comment)| {
+        let is_boundary = piece == b";" || piece == b"\\" && starts_line(from + at);
+        (is_boundary && !is_comment).then_some(from + at)
+    })
+}
+
+/// Where the line after the one with `at` starts.
+fn end_of_line(file: &str, at: usize) -> usize {
+    file[at..].find('\n').map_or(file.len(), |length| at + length + 1)
+}
+
+/// The lines of a `COPY` that start at `first`, and where the file goes on after their end mark.
+fn copied_lines(file: &str, first: usize) -> (&str, usize) {
+    let lines = file[first..].split_inclusive('\n');
+    let lines = lines.take_while(|line| line.trim_end_matches(['\r', '\n']) != "\\.");
+    let end = first + lines.map(str::len).sum::<usize>();
+    (&file[first..end], end_of_line(file, end))
 }
 
 /// Fails unless a backslash command has nothing to do here.
@@ -83,7 +98,11 @@ fn check_command(line: &str) -> Result<(), Error> {
     }
 }
 
-fn statements(file: &str, part: std::ops::Range<usize>) -> Result<Vec<Entry<'_>>, (Error, usize)> {
+fn statements(
+    file: &str,
+    part: std::ops::Range<usize>,
+    charset: Charset,
+) -> Result<Vec<Entry<'_>>, (Error, usize)> {
     let text = &file[part.clone()];
     let parsed = parse(text).map_err(|error| {
         let offset = part.start + offset_of(text, error.position.unwrap_or(1));
@@ -91,9 +110,16 @@ fn statements(file: &str, part: std::ops::Range<usize>) -> Result<Vec<Entry<'_>>
     })?;
     let entry = |parsed: &Parsed| {
         let offset = part.start + parsed.origin.bytes_before;
-        let takes_data = matches!(parsed.node.as_deref(), Some(NodeEnum::CopyStmt(copy)) if copy.is_from && copy.filename.is_empty());
+        let copy = match parsed.node.as_deref() {
+            Some(NodeEnum::CopyStmt(copy)) if copy.is_from && copy.filename.is_empty() => {
+                Some(copy)
+            }
+            _ => None,
+        };
+        let mut options = copy.into_iter().flat_map(|it| &it.options);
+        let names_encoding = options
+            .any(|it| matches!(&it.node, Some(NodeEnum::DefElem(it)) if it.defname == "encoding"));
         let text = &file[offset..][..parsed.text().len()];
-        let data = takes_data.then_some("");
         let mut entry = Entry {
             text,
             offset,
@@ -101,7 +127,8 @@ fn statements(file: &str, part: std::ops::Range<usize>) -> Result<Vec<Entry<'_>>
             is_idempotent: true,
             is_query: false,
             subject: Subject::None,
-            data,
+            data: copy.map(|_| &text[text.len()..]),
+            data_charset: if names_encoding { charset } else { Charset::default() },
         };
         if let Some(node) = parsed.node.as_deref() {
             (entry.kind, entry.is_idempotent) = kind::of(node, &entry);
@@ -131,4 +158,18 @@ impl<'a> Entry<'a> {
             (self.offset + it.start as usize, &self.text[it.start as usize..it.end as usize])
         })
     }
+}
+
+#[test]
+fn a_file_is_split_where_the_scanner_finds_semicolons() {
+    let read = |file| {
+        let entries = read(file, Charset::default()).unwrap();
+        Vec::from_iter(entries.iter().map(|it| it.data))
+    };
+    let copies = "COPY t FROM stdin ( -- a; b\n DELIMITER ';',\n HEADER\n); COPY t FROM stdin; -- c\n\
+                  it's;\n\\.\n/*\n\\.\nSELECT $a$;\n\\x$a$ /* ;\n\\ */, E'\\';'";
+    assert_eq!(read(copies), [Some("it's;\n"), Some("/*\n"), None]);
+    assert_eq!(read("CREATE RULE r AS ON INSERT TO t DO (SELECT 1; SELECT 2);;").len(), 1);
+    let long = "UPDATE t SET a = 1 WHERE b = 2;".repeat(30_000);
+    assert_eq!(read(&long).len(), 30_000);
 }

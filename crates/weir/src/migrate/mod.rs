@@ -57,11 +57,16 @@ pub struct Migrate {
 impl Migrate {
     pub async fn run(self) -> Result<()> {
         let file = self.file.display();
-        let text = self.read()?;
+        let charset = Charset::named(&self.encoding)?;
+        let text = self.read(charset)?;
         let place = |offset| format!("{file}:{}", line_at(&text, offset));
-        let statements = script::read(&text).map_err(|(error, offset)| {
+        let statements = script::read(&text, charset).map_err(|(error, offset)| {
             anyhow::Error::from(error).context(place(offset)).context("nothing was run")
         })?;
+        for statement in &statements {
+            let data = statement.data_charset.encode(statement.data.unwrap_or_default());
+            data.with_context(|| place(start_of(statement))).context("nothing was run")?;
+        }
         let gateway = Gateway::new(&self.url, self.certs.as_deref())?;
         let (client, watcher) = (gateway.connect().await?, gateway.connect().await?);
         let place_of = |statement: &Entry| place(start_of(statement));
@@ -118,10 +123,10 @@ impl Migrate {
     }
 
     /// The text of the file. Like `psql`, this passes over a byte order mark.
-    fn read(&self) -> Result<String> {
+    fn read(&self, charset: Charset) -> Result<String> {
         let file = self.file.display();
         let bytes = std::fs::read(&self.file).with_context(|| format!("cannot read {file}"))?;
-        let (text, outcome) = Charset::named(&self.encoding)?.transcoder().convert(&bytes, true);
+        let (text, outcome) = charset.transcoder().convert(&bytes, true);
         outcome.and_then(|()| weir_types::utf8(text.as_bytes())).with_context(|| {
             let line = line_at(&text, text.find('\0').unwrap_or(text.len()));
             format!(

@@ -167,7 +167,8 @@ fn had_no_effect(error: &Error) -> bool {
 pub async fn run(client: &Client, statement: &Entry<'_>) -> Result<(), Error> {
     let Some(data) = statement.data else { return client.batch_execute(statement.text).await };
     let mut sink = std::pin::pin!(client.copy_in(statement.text).await?);
-    for piece in data.as_bytes().chunks(COPY_MESSAGE_BYTES) {
+    let data = statement.data_charset.encode(data).expect("that was tried when the file was read");
+    for piece in data.chunks(COPY_MESSAGE_BYTES) {
         sink.send(bytes::Bytes::copy_from_slice(piece)).await?;
     }
     sink.finish().await.map(drop)
