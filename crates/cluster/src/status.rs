@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
-use weir_types::Position;
+use weir_types::{Position, ShardId};
 
 use crate::report::Reports;
 use crate::roll::heard_by_introduced;
-use crate::{ClusterState, Connectivity, Member, Placement, Report, WorkerId};
+use crate::{ClusterState, Connectivity, Member, Placement, Replica, Report, WorkerId};
 
 /// What `weir status` shows of the workers and shards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -246,6 +246,18 @@ impl Status {
                     })
             });
             *by_copies.entry(sound.count()).or_default() += 1;
+        }
+        let is_short = |&(shard, replicas): &(ShardId, &[Replica])| {
+            let lacks = |it: &&Replica| {
+                let progress = reports.last(placement.address(it.worker));
+                progress.is_some_and(|it| it.lacking.binary_search(&shard).is_ok())
+            };
+            replicas.iter().filter(lacks).count() * 2 >= replicas.len()
+        };
+        if let Some((shard, _)) = placement.shards().find(is_short) {
+            self.add_problem(format!(
+                "the voters keep the whole log while most replicas of shard {shard} lack rows"
+            ));
         }
         self.replicas_wanted = self.shards * wanted;
         self.replicas = by_copies.iter().map(|(&copies, shards)| copies.min(wanted) * shards).sum();

@@ -166,6 +166,7 @@ fn the_log_is_not_cut_on_the_word_of_replicas_that_lack_rows() {
     let since = rig.committed;
     rig.run_ms(60_000);
     assert!(rig.truncation_limit() <= since);
+    assert!(rig.status().problems.concat().contains("the voters keep the whole log"));
     rig.worker(0).progress.lacking.clear();
     rig.run_ms(10_000);
     assert!(rig.truncation_limit() > since);
