@@ -1,7 +1,7 @@
 //! Chooses the workers for each shard.
 //!
-//! In order of importance: a shard's replicas are in different zones; workers hold equally many
-//! replicas; and two workers share few shards, so that the load of one that fails, and the work of
+//! In order of importance: no shard is sent to a full disk; a shard's replicas are in different zones; workers hold
+//! equally many replicas; and two workers share few shards, so that the load of one that fails, and the work of
 //! rebuilding it, fall on many. A move only ever adds a replica and marks another as leaving.
 //! Removal is the controller's business, since it needs proof of durability.
 
@@ -37,12 +37,18 @@ struct Host {
     /// The number of its zone.
     zone: usize,
     up: bool,
+    is_full: bool,
     /// Its replicas that are not leaving.
     load: usize,
     incoming: usize,
 }
 
 impl Host {
+    /// Whether a copy to it could end.
+    fn takes_shards(&self) -> bool {
+        self.up && !self.is_full
+    }
+
     fn has_room(&self) -> bool {
         self.up && self.incoming < MAX_INCOMING
     }
@@ -129,7 +135,18 @@ impl<'a> Layout<'a> {
             .hosts(lost)
             .into_iter()
             .map(|id| (id, &placement.workers[&id]))
-            .map(|(id, m)| (id, Host { zone: number(&m.zone), up: m.up, load: 0, incoming: 0 }))
+            .map(|(id, m)| {
+                (
+                    id,
+                    Host {
+                        zone: number(&m.zone),
+                        up: m.up,
+                        is_full: m.disk_full,
+                        load: 0,
+                        incoming: 0,
+                    },
+                )
+            })
             .collect();
         let mut layout =
             Self { placement, hosts, shards: Vec::new(), repairs_left, shared: HashMap::default() };
@@ -145,10 +162,12 @@ impl<'a> Layout<'a> {
 
     /// Gives a shard its full number of staying replicas, and tells whether that was possible.
     fn repair(&mut self, shard: usize) -> bool {
+        self.leave_full_hosts(shard);
         while self.staying(shard).count() < self.placement.replication() {
             // One that was about to leave has the data already.
             let can_stay = |replica: &&mut Replica| {
-                replica.leaving && self.hosts.contains_key(&replica.worker)
+                let host = self.hosts.get(&replica.worker);
+                replica.leaving && host.is_some_and(|it| replica.serving || !it.is_full)
             };
             if let Some(replica) = self.shards[shard].iter_mut().find(can_stay) {
                 replica.leaving = false;
@@ -159,7 +178,7 @@ impl<'a> Layout<'a> {
                 return false;
             }
             // Wait for the best host to have room: settling for another would mean a second move.
-            match self.best_host(shard, |host| host.up) {
+            match self.best_host(shard, Host::takes_shards) {
                 Some(worker) if self.sources(shard) > 0 && self.hosts[&worker].has_room() => {
                     self.add(shard, worker);
                     self.repairs_left -= 1;
@@ -170,6 +189,23 @@ impl<'a> Layout<'a> {
         true
     }
 
+    /// Gives up the copies of a shard to full disks, if it needs them and another worker could take one. A copy that is only
+    /// for balance waits for room: to give it up would free that room, and so begin it again.
+    fn leave_full_hosts(&mut self, shard: usize) {
+        let is_stuck = |it: &Replica| !it.serving && !it.leaving && self.hosts[&it.worker].is_full;
+        let Some(slot) = self.shards[shard].iter().position(is_stuck) else { return };
+        let kept = self.shards[shard]
+            .iter()
+            .filter(|it| it.serving && self.hosts.contains_key(&it.worker));
+        if kept.count() < self.placement.replication()
+            && self.best_host(shard, Host::takes_shards).is_some()
+        {
+            let replica = &mut self.shards[shard][slot];
+            replica.leaving = true;
+            self.hosts.entry(replica.worker).and_modify(|host| host.load -= 1);
+        }
+    }
+
     fn spread_over_zones(&mut self) {
         for shard in 0..self.shards.len() {
             let crowded = self
@@ -177,7 +213,7 @@ impl<'a> Layout<'a> {
                 .filter(|&worker| self.zone_mates(shard, worker) > 0)
                 .max_by_key(|worker| self.hosts[worker].load);
             let Some(from) = crowded.filter(|_| self.is_settled(shard)) else { continue };
-            let Some(to) = self.best_host(shard, |host| host.up) else { continue };
+            let Some(to) = self.best_host(shard, Host::takes_shards) else { continue };
             if self.hosts[&to].has_room() && self.zone_gain(shard, from, to) > 0 {
                 self.replace(shard, from, to);
             }
@@ -199,7 +235,8 @@ impl<'a> Layout<'a> {
             if load == emptiest_taker && !self.hosts[&to].has_room() {
                 continue;
             }
-            while let Some((shard, from)) = self.hosts[&to].up.then(|| self.best_gift(to)).flatten()
+            while let Some((shard, from)) =
+                self.hosts[&to].takes_shards().then(|| self.best_gift(to)).flatten()
             {
                 emptiest_taker = load;
                 if !self.hosts[&to].has_room() {

@@ -171,3 +171,18 @@ fn the_log_is_not_cut_on_the_word_of_replicas_that_lack_rows() {
     rig.run_ms(10_000);
     assert!(rig.truncation_limit() > since);
 }
+
+#[test]
+fn the_shards_of_a_dead_worker_go_to_disks_with_room() {
+    for fills_during_the_copy in [false, true] {
+        let mut rig = impatient(6);
+        rig.worker(4).is_full = !fills_during_the_copy;
+        rig.worker(3).silent = true;
+        while rig.copies_made == 0 {
+            rig.run_ms(100);
+        }
+        rig.worker(4).is_full = true;
+        rig.run_ms(30_000);
+        assert_eq!(rig.status().problems, ["worker w4 has a full disk"]);
+    }
+}

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_cluster::{
-    Adjustment, ClusterState, Command, Connectivity, Controller, Placement, Progress, Report,
+    Adjustment, ClusterState, Command, Connectivity, Controller, Placement, Progress, Report, Room,
     Stamp, Status,
 };
 use weir_net::Address;
@@ -21,6 +21,8 @@ pub struct Worker {
     pub stopping: bool,
     pub drained: bool,
     pub has_sessions: bool,
+    /// Its disk has no room, so no copy to it ends.
+    pub is_full: bool,
     /// It has less memory than the others.
     pub is_small: bool,
     /// It reports, but applies nothing.
@@ -169,7 +171,10 @@ impl Rig {
                     incarnation: worker.incarnation,
                     stopping: worker.stopping,
                     drained: worker.drained,
-                    room: weir_cluster::Room::UNLIMITED,
+                    room: Room {
+                        for_rows: if worker.is_full { 0 } else { u64::MAX },
+                        ..Room::UNLIMITED
+                    },
                     capacity_bytes: if worker.is_small { 20 << 20 } else { 64 << 20 },
                     disk_stalled: worker.stalled,
                     failing_reader: None,
@@ -256,8 +261,11 @@ impl Worker {
             .worker_with_id(address.id())
             .into_iter()
             .flat_map(|me| placement.shards_of(me));
-        let left =
-            |shard| self.copies.get(&shard).map_or(COPY_TICKS, |left| left.saturating_sub(1));
+        let left = |shard| {
+            self.copies
+                .get(&shard)
+                .map_or(COPY_TICKS, |left| left.saturating_sub((!self.is_full).into()))
+        };
         self.copies = assigned.map(|shard| (shard, left(shard))).collect();
         let progress = &mut self.progress;
         (progress.applied, progress.placement) = (committed, placement.version);
