@@ -113,21 +113,27 @@ impl ClusterState {
     pub fn lets_workers_move(&self) -> bool {
         self.format >= Version(4)
     }
+
+    /// The address that an empty folder takes at `location`: that of the member there, whose place it then has, unless that has been drained.
+    /// Otherwise it is a new worker, and a `random` number is its id if the location is another's already.
+    pub fn address_for_empty_folder(&self, location: &Address, random: u64) -> Address {
+        let placement = &self.placement;
+        let is_drained = |&worker: &WorkerId| {
+            placement.workers[&worker].draining && placement.shards_of(worker).next().is_none()
+        };
+        match placement.worker_located_at(location) {
+            Some(member) if !(is_drained(&member) && self.lets_workers_move()) => {
+                placement.address(member).clone()
+            }
+            _ if placement.worker_with_id(location.as_str()).is_none() => location.clone(),
+            _ => location.with_id(&format!("{random:016x}")),
+        }
+    }
 }
 
 impl Placement {
     /// The members that have the id of `address`, or its location.
     fn in_the_way_of(&self, address: &Address) -> impl Iterator<Item = WorkerId> {
         self.worker_with_id(address.id()).into_iter().chain(self.worker_located_at(address))
-    }
-
-    /// The address that an empty folder takes at `location`: that of the member there, whose place it then has.
-    /// If there is none it is a new worker, and a `random` number is its id if the location is another's already.
-    pub fn address_for_empty_folder(&self, location: &Address, random: u64) -> Address {
-        match self.worker_located_at(location) {
-            Some(member) => self.address(member).clone(),
-            None if self.worker_with_id(location.as_str()).is_none() => location.clone(),
-            None => location.with_id(&format!("{random:016x}")),
-        }
     }
 }

@@ -126,7 +126,7 @@ fn no_two_members_have_one_location_and_an_empty_folder_takes_no_id_from_elsewhe
     rig.run_ms(3000);
     assert_eq!(members(&rig), ["w0@w1", "w1@formerly w1", "w2"]);
 
-    let for_empty = |number| rig.placement().address_for_empty_folder(&address(number), 0xabc);
+    let for_empty = |number| rig.state.address_for_empty_folder(&address(number), 0xabc);
     let addresses = [0, 1, 2, 3].map(|number| format!("{:?}", for_empty(number)));
     assert_eq!(addresses, ["0000000000000abc@w0", "w0@w1", "w2", "w3"]);
 }
@@ -141,6 +141,21 @@ fn a_worker_of_release_0_3_does_not_join_with_a_members_shards() {
     assert!(rig.status().warnings[0].contains("start it at its former address"));
 
     rig.restart_empty(3);
+    rig.settle();
+    assert_eq!(rig.loads(), [24; 4]);
+}
+
+#[test]
+fn an_empty_folder_at_the_address_of_a_drained_worker_is_a_new_member() {
+    let mut rig = Rig::new(&["a"; 4]);
+    rig.commit(&Command::RaiseFormat { base: rig.placement().version, to: Version::NEWEST });
+    rig.commit(&Command::Drain(address(3)));
+    assert_eq!(rig.state.address_for_empty_folder(&address(3), 7), address(3));
+    rig.settle();
+    let newcomer = rig.state.address_for_empty_folder(&address(3), 7);
+    rig.restart_empty(3);
+    let worker = rig.workers.remove(&address(3)).unwrap();
+    rig.workers.insert(newcomer, worker);
     rig.settle();
     assert_eq!(rig.loads(), [24; 4]);
 }

@@ -165,8 +165,8 @@ impl Shared {
         match timeout(HOLD, self.find_leader()).await {
             Ok(Ok(leadership)) => {
                 let applied = leadership.member.ledger.applied();
-                let placement = &applied.state.placement;
-                let address = placement.address_for_empty_folder(&request.0, self.host.random());
+                let address =
+                    applied.state.address_for_empty_folder(&request.0, self.host.random());
                 // Until then it may not have applied all that earlier leaders committed.
                 let has_begun = applied.id.leader_id == leadership.id;
                 if has_begun { Enrolment::At(address) } else { Enrolment::NoLeader }
