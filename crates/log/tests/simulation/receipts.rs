@@ -71,6 +71,27 @@ fn a_voter_that_has_just_restarted_is_a_witness_for_the_next() {
     go_on(&mut cluster, &["v1"]);
 }
 
+/// The receipts that they find have farewells, which their disks have long since taken back.
+#[test]
+fn voters_that_bring_newer_disks_back_to_former_machines_have_their_own_folders() {
+    let mut cluster = Cluster::running(5, 3, 3);
+    cluster.crash("v2");
+    let former = ["v0", "v1"].map(|voter| {
+        cluster.terminate(voter);
+        let machine = cluster.move_to(voter, ReceiptFile::default());
+        cluster.restart_process(voter);
+        go_on(&mut cluster, &[voter]);
+        (voter, machine)
+    });
+    cluster.converge();
+    cluster.nodes().iter().for_each(|node| cluster.crash(node));
+    for (voter, machine) in former {
+        cluster.move_to(voter, machine);
+        cluster.restart_process(voter);
+    }
+    cluster.converge();
+}
+
 /// Some voter is mostly out of touch, so that receipts are needed. One that returns to a machine finds its old disk and its receipt there.
 #[test]
 fn receipts_survive_random_faults() {

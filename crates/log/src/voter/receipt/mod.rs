@@ -58,6 +58,11 @@ impl Promises {
         }
     }
 
+    /// Whether the `log` is older. One that has gone on elsewhere need not keep these, and is not.
+    fn are_ahead_of(&self, log: &Contents) -> bool {
+        log.vote < self.vote || Self::of(log).last < self.last
+    }
+
     /// The `log` may have more, which was synced just before a crash.
     fn are_kept_by(&self, log: &Contents) -> bool {
         let found = Self::of(log);
@@ -143,7 +148,8 @@ impl Receipts {
         Receipt::read(file).is_some_and(|(it, _)| {
             let is_of_this_log =
                 it.me.voter == *voter && it.promises.cluster == Promises::of(log).cluster;
-            is_of_this_log && it.took_part.is_some() && !it.is_kept_by(log)
+            let mut states = it.retractions.iter().chain([&it.promises]);
+            is_of_this_log && it.took_part.is_some() && states.all(|it| it.are_ahead_of(log))
         })
     }
 
