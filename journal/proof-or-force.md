@@ -3,8 +3,10 @@
 **Problem.** Recovery weighed folder marks, receipts, last contacts, a watermark and counts of joins in four places, and [went on with a warning](vouching-for-the-last-writes.md) on a part of a proof.
 Independent tests lost acknowledged writes [by that warning](bugs/20.2-part-of-a-proof.md), and by [a receipt that no rule looked at](bugs/20.3-receipts-showed-a-loss.md).
 
-**Design.** One pure function takes all the evidence, and answers `Complete` or `WaitForForce` (`log/src/voter/recovery/proof/`). Its test goes through 71,820 combinations.
-A proof has a *basis*: most voters' own folders, or the word of every worker. Copies of the log that each commit has waited for would be a third.
+**Design.** One pure function takes all the evidence, and answers `Complete` or `WaitForForce` (`log/src/voter/recovery/proof/`). Its test goes through 119,700 combinations.
+A proof has a *basis*: most voters' own folders, the word of every worker, or every voter's receipt. Copies of the log that each commit has waited for would be a fourth.
+
+Receipts were not a basis at first. One voter and one worker on old copies, beside two workers with every row, then waited to be forced, where release 0.4 had healed. But a leader notes each write in its receipt before it acknowledges it.
 
 | Question | Options, all argued | Chosen, and why |
 |---|---|---|

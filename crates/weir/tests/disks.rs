@@ -741,8 +741,6 @@ fn restored_to_before_two_joined() -> Cluster {
 fn copies_from_before_workers_joined_wait_for_those() {
     let cluster = restored_to_before_two_joined();
     cluster.workers[1..].iter().for_each(|worker| worker.resume().unwrap());
-    // The first worker's copy cannot tell what it had acknowledged.
-    cluster.await_doubt_of_last_writes().and_then(|()| cluster.force_most_voters()).unwrap();
     cluster.workers.iter().for_each(|worker| assert_notes(worker, 20));
 }
 

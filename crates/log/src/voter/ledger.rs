@@ -22,7 +22,6 @@ use weir_types::Position;
 use super::storage::Storage;
 use super::types::{Checkpoint, LogId, RaftEntry, Snapshot, Types, log_id, stamp};
 use crate::encoded::{Encoded, process};
-use crate::folder_mark::Commit;
 use crate::protocol::Fetched;
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
@@ -164,10 +163,7 @@ impl Ledger {
         let mut after = before.clone();
         let entry = after.advance(id, proposal.as_ref()).expect("a committed entry is intact");
         self.0.notes.lock().add(&after, &entry, proposal.as_ref());
-        if entry.is_write() {
-            let commit = Commit { epoch: stamp(id).term.epoch(), position: after.position() };
-            self.0.storage.note_write(after.cluster, commit);
-        }
+        self.0.storage.note_committed(&after, entry.is_write());
         let state = after.state.clone();
         self.show_applied(after);
         if proposal.as_ref().is_some_and(|it| it.is_from_stream) {

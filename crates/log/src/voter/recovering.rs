@@ -11,8 +11,9 @@ use weir_net::{Address, CallError};
 use weir_planted::Bug;
 
 use super::farewell::{Survey, VisitVoter};
+use super::receipt::AskLastWrite;
 use super::record::Record;
-use super::recovery::rollback::{Epoch, Statement, placement_of};
+use super::recovery::rollback::{Epoch, Statement, VoterStatement, placement_of};
 use super::recovery::survey::{Adoption, Answers};
 use super::recovery::witnesses::{Testimony, VisitWorker};
 use super::recovery::{Facts, Next, Obstacle, Recovery, State, go_betweens};
@@ -36,6 +37,7 @@ impl Shared {
         self.serve(|voter, AskCut| async move {
             voter.member().and(voter.storage.contents().base.as_ref()).map(|base| stamp(base.id))
         });
+        self.serve(|voter, AskLastWrite| async move { voter.receipts.last_write() });
         self.serve(|voter, head: CompareHead| async move { voter.compare_head(head).await });
         self.serve(|voter, OfferEntries(head, extents)| async move {
             voter.compare_head(CompareHead { extents, ..head }).await
@@ -125,11 +127,9 @@ impl Shared {
                 let statements = join_all(plan.members.iter().map(|it| self.question(it)));
                 let placement = placement_of(&plan.start);
                 let visits = self.visit_workers(placement.awaited().collect(), ASK_TIMEOUT);
-                let (statements, visited, originals) =
-                    join3(statements, visits, self.count_originals()).await;
-                self.decide(|it, facts| {
-                    it.questioned(plan, &statements, &visited, originals, facts)
-                })
+                let (statements, visited, voters) =
+                    join3(statements, visits, self.question_voters()).await;
+                self.decide(|it, facts| it.questioned(plan, &statements, &visited, &voters, facts))
             }
             State::Restoring(resumption) => {
                 // If this fails, the voter goes on like any whose log is short.
@@ -166,7 +166,7 @@ impl Shared {
             voters: log.voters().unwrap_or(&self.listed).clone(),
             acknowledged: self.storage.acknowledged(),
             is_original: self.mark.provenance().is_original,
-            last_write: self.receipts.last_write(log),
+            last_write: self.receipts.last_write(),
             testimony: self.receipts.testify(false),
             now: Instant::now(),
             moment: Moment::now(&self.host),
@@ -276,12 +276,18 @@ impl Shared {
         Statement { worker: worker.clone(), provenance, contact }
     }
 
-    /// How many other voters have their own folders.
-    async fn count_originals(&self) -> usize {
+    /// What the other voters say of their folders and their receipts.
+    async fn question_voters(&self) -> Vec<VoterStatement> {
         let voters = self.voters();
         let others = voters.seats().iter().filter(|it| *it != self.endpoint.address());
-        let marks = join_all(others.map(|it| self.endpoint.call(it, AskProvenance, ASK_TIMEOUT)));
-        marks.await.iter().flatten().filter(|mark| mark.is_original).count()
+        let ask = async |voter| {
+            let mark = self.endpoint.call(voter, AskProvenance, ASK_TIMEOUT);
+            let (mark, write) =
+                join(mark, self.endpoint.call(voter, AskLastWrite, ASK_TIMEOUT)).await;
+            let is_original = mark.is_ok_and(|it| it.is_original);
+            VoterStatement { is_original, last_write: write.ok().flatten() }
+        };
+        join_all(Vec::from_iter(others.map(ask))).await
     }
 
     async fn begin_epoch(&self, epoch: &Epoch) -> Result<(), Obstacle> {

@@ -37,7 +37,6 @@ use super::record::{HEADER, Record, damaged};
 use super::types::{Checkpoint, LogId, RaftEntry, Types, Vote};
 use super::watermark::Watermark;
 use crate::LogDisk;
-use crate::folder_mark::Commit;
 use crate::size::MAX_COMMIT_REQUEST_BYTES;
 
 const CACHE_BYTES: usize = 8 << 20;
@@ -138,9 +137,9 @@ impl Storage {
         self.0.receipts.get_or_init(|| receipts);
     }
 
-    /// Tells the receipts that a write of this `cluster` is committed.
-    pub fn note_write(&self, cluster: u64, commit: Commit) {
-        self.0.receipts.get().inspect(|receipts| receipts.note_write(cluster, commit));
+    /// Tells the receipts that the log has been `applied` up to an entry, and whether that `is_write`.
+    pub fn note_committed(&self, applied: &Checkpoint, is_write: bool) {
+        self.0.receipts.get().inspect(|receipts| receipts.note_applied(applied, is_write));
     }
 
     /// Tells the receipts that the cluster's `format` is committed.

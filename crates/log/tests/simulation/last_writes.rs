@@ -176,6 +176,22 @@ fn workers_that_have_kept_running_vouch_whatever_the_receipts_show() {
 }
 
 #[test]
+fn receipts_that_have_seen_no_later_write_make_up_for_a_worker_that_has_crashed() {
+    for voters in [1, 3] {
+        let mut cluster = Cluster::running(51, voters, 3);
+        let disks = Vec::from_iter(cluster.voters().iter().map(|voter| cluster.disk(voter)));
+        let old = Vec::from_iter(disks.iter().map(SimulatedDisk::copy_of_files));
+        cluster.run_for(SECOND);
+        disks.iter().for_each(|disk| disk.set_hung(true));
+        cluster.run_for(SECOND / 2);
+        cluster.crash("w0");
+        swap_disks(&mut cluster, &old);
+        disks.iter().for_each(|disk| disk.set_hung(false));
+        assert_eq!(warnings(&mut cluster), [""; 0]);
+    }
+}
+
+#[test]
 fn a_clean_stop_in_a_snapshot_does_not_outweigh_a_receipt() {
     let mut cluster = Cluster::running(49, 3, 3);
     WORKERS.iter().for_each(|worker| cluster.stop_worker(worker));

@@ -21,14 +21,14 @@ pub use file::ReceiptFile;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use weir_format::Version;
-use weir_net::{Address, Host};
+use weir_net::{Address, Host, Request};
 use weir_planted::Bug;
 
 use super::contents::Contents;
 use super::farewell::Farewell;
 use super::record::{seal, unseal};
 use super::recovery::witnesses::{Claim, Testimony, Visitor, Visits};
-use super::types::{LogId, Vote};
+use super::types::{Checkpoint, LogId, Vote, stamp};
 use crate::folder_mark::Commit;
 use crate::freshness::Moment;
 
@@ -85,11 +85,27 @@ struct Receipt {
 }
 
 /// The last [write](weir_cluster::Entry::is_write) that a voter has seen committed on this machine. It follows the receipt in its file.
+///
+/// It is noted before any node is told of that write. After a reboot there is none until the log has been applied past the
+/// entries that were on the disk, so it covers all that this voter has ever told of.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct LastWrite {
-    cluster: u64,
+    pub cluster: u64,
     pub commit: Commit,
     pub seen: Moment,
+    /// The log's clock at the last entry that the voter has applied here, be that a write or not.
+    pub followed_until: i64,
+}
+
+/// Asks a voter for that.
+#[derive(Serialize, Deserialize)]
+pub struct AskLastWrite;
+
+impl Request for AskLastWrite {
+    const METHOD: &'static str = "log.last_write";
+    const CONTROL: bool = true;
+    const ANY_NODE: bool = true;
+    type Reply = Option<LastWrite>;
 }
 
 impl Receipt {
@@ -129,6 +145,8 @@ pub struct Receipts {
     host: Host,
     file: ReceiptFile,
     started: Duration,
+    /// The last entry that was on the disk then.
+    found: Option<LogId>,
     /// Drawn at random at each start. A line has the number of its first life.
     pub life: u64,
     state: Mutex<State>,
@@ -173,7 +191,7 @@ impl Receipts {
             || log.base.as_ref().is_some_and(|base| base.state.format >= FORMAT);
         let last_write = Receipt::read(&file).and_then(|(_, last_write)| last_write);
         let state = State { receipt, last_write, takes_part: false, is_raised }.into();
-        let receipts = Self { host, file, started, life, state };
+        let receipts = Self { host, file, started, found: log.last(), life, state };
         receipts.renew();
         receipts
     }
@@ -202,16 +220,28 @@ impl Receipts {
         }
     }
 
-    /// Notes that a write of this `cluster` is committed.
-    pub fn note_write(&self, cluster: u64, commit: Commit) {
-        let seen = Moment::now(&self.host);
-        self.change(|it| it.last_write = Some(LastWrite { cluster, commit, seen }));
+    /// Notes that the log has been `applied` up to an entry, and whether that `is_write`.
+    pub fn note_applied(&self, applied: &Checkpoint, is_write: bool) {
+        let (cluster, followed_until) = (applied.cluster, applied.time);
+        let commit = Commit { epoch: stamp(applied.id).term.epoch(), position: applied.position() };
+        let is_news = match self.state.lock().last_write.as_mut().filter(|it| it.cluster == cluster)
+        {
+            Some(last) => {
+                last.followed_until = followed_until.max(last.followed_until);
+                is_write && commit > last.commit
+            }
+            None => is_write && Some(applied.id) > self.found,
+        };
+        if is_news {
+            let seen = Moment::now(&self.host);
+            self.change(|it| {
+                it.last_write = Some(LastWrite { cluster, commit, seen, followed_until })
+            });
+        }
     }
 
-    /// The last that was noted, if it is of the same cluster as `log`.
-    pub fn last_write(&self, log: &Contents) -> Option<LastWrite> {
-        let cluster = log.base.as_ref()?.cluster;
-        self.state.lock().last_write.filter(|it| it.cluster == cluster)
+    pub fn last_write(&self) -> Option<LastWrite> {
+        self.state.lock().last_write
     }
 
     pub fn note_visit(&self, visitor: Visitor) {

@@ -40,9 +40,12 @@ use super::proof::{self, Account, Evidence, Verdict};
 use super::witnesses::{LAPSE, Testimony};
 use super::{Facts, Goal, Next, Obstacle, Recovery, Seating, State};
 use crate::folder_mark::{LastContact, Provenance};
-use crate::voter::receipt;
+use crate::voter::receipt::{self, LastWrite};
 use crate::voter::restore::Resumption;
 use crate::voter::types::{Checkpoint, log_id, stamp, term};
+
+/// A receipt that stopped following this long before the log's end is from an earlier stay on that machine. A follower is a heartbeat behind.
+const RECEIPT_LAG_MICROS: i64 = 1_000_000;
 
 /// How the log is to go on, if the members have nothing against it.
 pub struct Plan {
@@ -60,6 +63,12 @@ pub struct Statement {
     pub worker: Address,
     pub provenance: Result<Provenance, CallError>,
     pub contact: Result<Option<LastContact>, CallError>,
+}
+
+/// What another voter says of itself.
+pub struct VoterStatement {
+    pub is_original: bool,
+    pub last_write: Option<LastWrite>,
 }
 
 /// What a voter writes to begin an epoch.
@@ -154,26 +163,30 @@ impl Recovery {
         State::Questioning(Plan { seating, start, resumption, members })
     }
 
-    /// Follows [`State::Questioning`]. These workers have noted that they were `visited`. So many
-    /// other voters have said that their folders are their `originals`.
+    /// Follows [`State::Questioning`]. These workers have noted that they were `visited`.
     pub fn questioned(
         &mut self,
         Plan { seating, start, resumption, .. }: Plan,
         statements: &[Statement],
         visited: &[Testimony],
-        originals: usize,
+        others: &[VoterStatement],
         facts: &Facts,
     ) -> Next {
         let is_past = |time| facts.now - self.started >= time;
         self.heads.check_none_ahead_fell_silent(stamp(start.id))?;
         self.heads.check_promise(start.id)?;
         let members = statements.iter().map(|it| self.account(it, visited, facts));
+        let writes = others.iter().filter_map(|it| it.last_write).chain(facts.last_write);
+        let writes = writes.filter(|it| it.cluster == start.cluster);
+        let is_current = |it: &LastWrite| it.followed_until >= start.time - RECEIPT_LAG_MICROS;
+        let originals = others.iter().filter(|it| it.is_original).count();
         let evidence = Evidence {
             members: members.collect::<Result<_, _>>()?,
             end: stamp(start.id),
             joins: placement_of(&start).joins(),
             lost_watermark: self.heads.note_watermark(start.id, facts.acknowledged),
-            last_write: facts.last_write.map(|it| it.commit),
+            last_write: writes.clone().map(|it| it.commit).max(),
+            current_receipts: writes.filter(is_current).count(),
             has_own_folder: facts.is_original,
             own_folders: originals + usize::from(facts.is_original),
             voters: facts.voters.seats().len(),

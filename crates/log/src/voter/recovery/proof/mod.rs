@@ -10,7 +10,7 @@
 //!   may remember more joins than the log has, and a voter without its own folder needs half of the members to have theirs.
 //! - A worker has acknowledged a write beyond the end. A verdict can outrun its entry, so no worker need have that.
 //!
-//! Then one [`Basis`] must show that nothing is. Files can be put back from a snapshot, and a process cannot. So if the voter's
+//! Then one [`Basis`] must show that nothing is. Files can be put back from a snapshot, and a process cannot. So if some voter's
 //! [receipt](crate::voter::receipt) has seen a write beyond the end, only workers that were running then are believed.
 
 use weir_cluster::Stamp;
@@ -27,8 +27,10 @@ pub struct Evidence {
     pub joins: u32,
     /// The last position that it has acknowledged as a lone voter, if that is beyond the end and has not been given up.
     pub lost_watermark: Option<u64>,
-    /// The last write that its receipt has seen committed.
+    /// The last write that any voter's receipt has seen committed.
     pub last_write: Option<Commit>,
+    /// How many voters have such a receipt, which has followed the log to about the end.
+    pub current_receipts: usize,
     /// Whether its folder is the one that it last ran with, as far as its mark and its receipt show.
     pub has_own_folder: bool,
     /// How many voters have such a folder, itself included.
@@ -61,13 +63,18 @@ pub enum Basis {
     Folders,
     /// Every member has kept running or stopped cleanly, and so knows all that it has acknowledged or shown.
     Workers,
+    /// No voter has rebooted, so the receipt of each leader has seen all that it acknowledged. One member must bear that out,
+    /// since a voter may have led for a moment on another machine.
+    Receipts,
 }
 
 pub fn judge(evidence: &Evidence) -> Verdict {
     if let Some(gap) = evidence.gap() {
         return Verdict::WaitForForce(gap);
     }
-    let basis = [Basis::Folders, Basis::Workers].into_iter().find(|&it| evidence.proves(it));
+    let basis = [Basis::Folders, Basis::Workers, Basis::Receipts]
+        .into_iter()
+        .find(|&it| evidence.proves(it));
     basis.map_or(Verdict::WaitForForce(Obstacle::LastWrites), Verdict::Complete)
 }
 
@@ -91,13 +98,19 @@ impl Evidence {
 
     fn proves(&self, basis: Basis) -> bool {
         let are_files_believed = !self.last_write.is_some_and(|it| it.is_beyond(self.end));
+        // One whose head is beyond the end has failed to save what it had.
+        let vouches = |it: &Account| {
+            it.contact.is_some_and(|contact| contact.head <= self.end)
+                && (are_files_believed || it.ran_at_last_write)
+        };
         match basis {
             Basis::Folders => are_files_believed && self.own_folders * 2 >= self.voters,
-            // One whose head is beyond the end has failed to save what it had.
-            Basis::Workers => self.members.iter().all(|it| {
-                it.contact.is_some_and(|contact| contact.head <= self.end)
-                    && (are_files_believed || it.ran_at_last_write)
-            }),
+            Basis::Workers => self.members.iter().all(vouches),
+            Basis::Receipts => {
+                are_files_believed
+                    && self.current_receipts == self.voters
+                    && self.members.iter().any(vouches)
+            }
         }
     }
 }

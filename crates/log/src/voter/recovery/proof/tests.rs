@@ -49,15 +49,18 @@ fn account(&fate: &Fate) -> Account {
 fn every_case() -> impl Iterator<Item = (Vec<Fate>, Evidence)> {
     let fates = [Running, Stopped, Crashed, Emptied, Unsaved, AcknowledgedMore, SawMoreJoins];
     let workers = (1..=3).flat_map(move |it| vec![fates; it].into_iter().multi_cartesian_product());
-    let writes = [None, Some(commit(END)), Some(commit(END + 1))];
+    // Each with how many voters have no receipt, or an old one.
+    let (kept, lost) = (Some(commit(END)), Some(commit(END + 1)));
+    let writes = [(None, 5), (kept, 0), (kept, 1), (lost, 0), (lost, 1)];
     iproduct!(workers, 1..=5, 0..5, [false, true], writes, [None, Some(END + 1)])
         .filter(|(_, voters, others, ..)| others < voters)
-        .map(|(fates, voters, others, has_own_folder, last_write, lost_watermark)| {
+        .map(|(fates, voters, others, has_own_folder, (last_write, rebooted), lost_watermark)| {
             let evidence = Evidence {
                 end: at(END),
                 joins: JOINS,
                 lost_watermark,
                 last_write,
+                current_receipts: usize::saturating_sub(voters, rebooted),
                 has_own_folder,
                 own_folders: others + usize::from(has_own_folder),
                 voters,
@@ -81,7 +84,12 @@ fn the_log_goes_on_exactly_when_no_write_and_no_worker_can_be_hidden() {
             has_gone_back || evidence.voters - evidence.own_folders > evidence.voters / 2;
         let may_workers_hide =
             count(&[Crashed, Emptied, Unsaved]) > 0 || (has_gone_back && count(&[Stopped]) > 0);
-        let must_wait = is_loss_known || may_hide_workers || (may_voters_hide && may_workers_hide);
+        // Nor has the receipt of its leader seen it.
+        let may_receipts_miss = has_gone_back
+            || evidence.current_receipts < evidence.voters
+            || count(&[Running, Stopped]) == 0;
+        let may_hide_a_write = may_voters_hide && may_workers_hide && may_receipts_miss;
+        let must_wait = is_loss_known || may_hide_workers || may_hide_a_write;
 
         let verdict = judge(&evidence);
         let voters = (evidence.own_folders, evidence.voters, evidence.last_write);
@@ -96,7 +104,7 @@ fn the_log_goes_on_exactly_when_no_write_and_no_worker_can_be_hidden() {
         }
         cases += 1;
     }
-    assert_eq!(cases, 399 * 15 * 2 * 3 * 2);
+    assert_eq!(cases, 399 * 15 * 2 * 5 * 2);
 }
 
 #[test]
