@@ -1,10 +1,13 @@
 //! Backups in a real S3 server, and the restore of one table.
 
 use std::fs;
-use std::io::Write;
-use std::net::SocketAddr;
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::{Result, ensure};
 use postgres::Client;
@@ -99,7 +102,7 @@ fn a_backup_outlasts_a_restart_of_the_s3_server_and_fails_without_it() -> Result
     s3.kill();
     drop(resume);
     // The backup's next request finds a server that hangs up on it.
-    std::net::TcpListener::bind(s3.address())?.accept()?;
+    TcpListener::bind(s3.address())?.accept()?;
     s3.restart()?;
     succeeds(backup.wait_with_output());
     let target = cluster(1)?;
@@ -113,6 +116,67 @@ fn a_backup_outlasts_a_restart_of_the_s3_server_and_fails_without_it() -> Result
     s3.restart()?;
     let mut check = in_bucket(&s3, "restore", "s3://bucket/lost", &[]);
     fails(check.arg("--check").output(), "not a complete backup");
+    Ok(())
+}
+
+/// Relays to `server`. It refuses the first piece as S3 does after a silence, and hangs up in place of the first completion's reply.
+fn unreliable_way_to(server: SocketAddr, faults: Arc<[AtomicBool; 2]>) -> Result<SocketAddr> {
+    const REFUSAL: &[u8] =
+        b"HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length: 42\r\n\r\n\
+        <Error><Code>RequestTimeout</Code></Error>";
+    let relay = move |mut client: TcpStream, faults: &[AtomicBool; 2]| -> std::io::Result<()> {
+        let (mut to, loses_reply) = (TcpStream::connect(server)?, AtomicBool::new(false));
+        let (mut from, mut back) = (to.try_clone()?, client.try_clone()?);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let mut buffer = [0; 1 << 16];
+                while let Ok(count @ 1..) = from.read(&mut buffer)
+                    && !loses_reply.load(SeqCst)
+                    && back.write_all(&buffer[..count]).is_ok()
+                {}
+                back.shutdown(Shutdown::Both)
+            });
+            let mut buffer = [0; 1 << 16];
+            while let Ok(count @ 1..) = client.read(&mut buffer) {
+                let line = String::from_utf8_lossy(&buffer[..count.min(300)]);
+                let is_first = |method: &str, fault: &AtomicBool| {
+                    line.starts_with(method)
+                        && line.contains("uploadId=")
+                        && !fault.swap(true, SeqCst)
+                };
+                if is_first("PUT ", &faults[0]) {
+                    client.write_all(REFUSAL)?;
+                    let _ = std::io::copy(&mut client, &mut std::io::sink());
+                    break;
+                }
+                loses_reply.fetch_or(is_first("POST ", &faults[1]), SeqCst);
+                if to.write_all(&buffer[..count]).is_err() {
+                    break;
+                }
+            }
+            to.shutdown(Shutdown::Both)
+        })
+    };
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let address = listener.local_addr()?;
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let faults = faults.clone();
+            std::thread::spawn(move || relay(client, &faults));
+        }
+    });
+    Ok(address)
+}
+
+#[test]
+fn a_backup_outlasts_a_refused_piece_and_a_lost_reply() -> Result<()> {
+    let (s3, source, faults) = (S3::start()?, cluster(1)?, Arc::<[AtomicBool; 2]>::default());
+    add_noise(&mut source.workers[0].connect()?)?;
+    let way = unreliable_way_to(s3.address(), faults.clone())?;
+    let mut backup = in_bucket(&s3, "backup", PLACE, &addresses(&source));
+    succeeds(backup.env("AWS_ENDPOINT_URL", format!("http://{way}")).output());
+    assert!(faults.iter().all(|fault| fault.load(SeqCst)));
+    succeeds(in_bucket(&s3, "restore", PLACE, &[]).arg("--check").output());
     Ok(())
 }
 

@@ -1,5 +1,8 @@
 //! A backup under a prefix of an S3 bucket. Each session holds a few pieces of a file at a time, and nothing touches a local disk.
 
+mod link;
+mod object;
+
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,12 +12,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::buffered::BufWriter;
 use object_store::path::Path;
-use object_store::{BackoffConfig, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
-use tokio::io::AsyncWriteExt;
+use object_store::{
+    BackoffConfig, ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+};
 use tokio::time::{Instant, sleep};
 
+use self::link::{Link, is_final};
+use self::object::Object;
 use super::archive::{Chunks, Place, Upload};
 
 /// One request carries this much. S3 takes no less than 5 MiB.
@@ -31,6 +36,7 @@ pub struct Bucket {
     prefix: Path,
     patient: Arc<dyn ObjectStore>,
     hasty: Arc<dyn ObjectStore>,
+    link: Arc<Link>,
 }
 
 impl fmt::Display for Bucket {
@@ -50,14 +56,17 @@ impl Bucket {
         if let Some(endpoint) = endpoints.iter().find_map(|key| builder.get_config_value(key)) {
             check_endpoint(&endpoint)?;
         }
-        let store = |max_retries| -> Result<Arc<dyn ObjectStore>> {
+        let store = |builder: &AmazonS3Builder, max_retries| {
             let backoff = BackoffConfig { max_backoff: LONGEST_PAUSE, ..BackoffConfig::default() };
             let retry = RetryConfig { backoff, max_retries, retry_timeout: OUTAGE };
             let store = builder.clone().with_retry(retry).build();
-            Ok(Arc::new(store.context("the AWS_* variables are wrong")?))
+            store.map(Arc::new).context("the AWS_* variables are wrong")
         };
-        let bucket =
-            Self { url, prefix, patient: store(usize::MAX)?, hasty: store(HASTY_RETRIES)? };
+        let (patient, hasty) = (store(&builder, usize::MAX)?, store(&builder, HASTY_RETRIES)?);
+        let untimed =
+            builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day");
+        let link = Arc::new(Link::new(store(&untimed, 0)?));
+        let bucket = Self { url, prefix, patient, hasty, link };
         let listed = bucket.hasty.list(Some(&bucket.prefix)).try_next().await;
         listed.with_context(|| format!("cannot list {bucket}: see the AWS_* variables"))?;
         Ok(bucket)
@@ -96,8 +105,7 @@ impl Place for Bucket {
     }
 
     fn create(&self, name: &str) -> Result<Box<dyn Upload>> {
-        let writer = BufWriter::with_capacity(self.patient.clone(), self.path(name), PIECE_BYTES);
-        Ok(Box::new(Object(Some(writer.with_max_concurrency(PIECES_IN_FLIGHT)))))
+        Ok(Box::new(Object::new(self.link.clone(), self.path(name))))
     }
 
     async fn publish(&self, name: &str, bytes: Vec<u8>) -> Result<bool> {
@@ -106,12 +114,7 @@ impl Place for Bucket {
         loop {
             let put = self.patient.put_opts(&path, bytes.clone().into(), PutMode::Create.into());
             let Err(error) = put.await else { return Ok(true) };
-            if matches!(
-                error,
-                Error::PermissionDenied { .. }
-                    | Error::Unauthenticated { .. }
-                    | Error::NotImplemented { .. }
-            ) {
+            if is_final(&error) {
                 return Err(error.into());
             }
             // The request may have been carried out, and its reply lost.
@@ -124,18 +127,20 @@ impl Place for Bucket {
     }
 
     async fn open(&self, name: &str) -> Result<Option<Chunks>> {
-        let (store, path) = (self.patient.clone(), self.path(name));
-        let size = match store.head(&path).await {
+        let (link, path) = (self.link.clone(), self.path(name));
+        let size = match self.patient.head(&path).await {
             Err(Error::NotFound { .. }) => return Ok(None),
             found => found?.size,
         };
         // A request has a time limit, so each runs by itself, however slowly its bytes are then taken.
         let pieces = stream::iter((0..size).step_by(PIECE_BYTES)).map(move |start| {
-            let (store, path) = (store.clone(), path.clone());
+            let (link, path) = (link.clone(), path.clone());
             let range = start..size.min(start + PIECE_BYTES as u64);
-            tokio::spawn(async move { store.get_range(&path, range).await })
+            tokio::spawn(async move {
+                link.persist(&path, || link.store.get_range(&path, range.clone())).await
+            })
         });
-        Ok(Some(pieces.buffered(PIECES_IN_FLIGHT).map(|piece| Ok(piece??)).boxed()))
+        Ok(Some(pieces.buffered(PIECES_IN_FLIGHT).map(|piece| piece?).boxed()))
     }
 
     async fn remove(&self, names: Vec<String>) -> Result<()> {
@@ -147,30 +152,5 @@ impl Place for Bucket {
             }
         }
         Ok(())
-    }
-}
-
-/// An object that is being written, until it is finished.
-struct Object(Option<BufWriter>);
-
-#[async_trait]
-impl Upload for Object {
-    async fn push(&mut self, bytes: Bytes) -> Result<()> {
-        Ok(self.0.as_mut().context("it is finished")?.put(bytes).await?)
-    }
-
-    async fn finish(&mut self) -> Result<()> {
-        self.0.as_mut().context("it is finished")?.shutdown().await?;
-        self.0 = None;
-        Ok(())
-    }
-}
-
-impl Drop for Object {
-    /// The pieces of an upload that is given up would stay in the bucket, unseen.
-    fn drop(&mut self) {
-        if let Some(mut writer) = self.0.take() {
-            tokio::spawn(async move { writer.abort().await });
-        }
     }
 }
