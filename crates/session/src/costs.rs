@@ -50,17 +50,12 @@ impl Session {
         mut outcome: Option<&mut Outcome>,
     ) {
         let time = began.elapsed() + self.waited;
-        // An `EXECUTE` is logged as what it runs.
-        if statement.executes().is_none() {
-            self.log_if_slow(&statement.source, time, outcome.as_deref_mut());
+        // An `EXECUTE` is noted as what it runs.
+        if statement.executes().is_some() {
+            return;
         }
-        use Statement::{Chain, Delete, Insert, LockRows, Query, Update};
+        self.log_if_slow(&statement.source, time, outcome.as_deref_mut());
         let LastBinding::Whole(binding) = statement.last_binding() else { return };
-        match binding.statement {
-            Query { .. } if binding.reads_data => {}
-            Insert(_) | Update(_) | Delete(_) | Chain { .. } | LockRows(_) => {}
-            _ => return,
-        }
         let weight = self.statement_sampler.weigh(&self.worker.queries().pace);
         self.waited = Duration::ZERO;
         let rows = match outcome {
@@ -68,7 +63,7 @@ impl Session {
             _ => None,
         };
         let is_cached = rows.as_ref().is_some_and(|rows| rows.is_cached());
-        match rows.filter(|_| !is_cached && matches!(binding.statement, Query { .. })) {
+        match rows.filter(|_| !is_cached && matches!(binding.statement, Statement::Query { .. })) {
             Some(rows) => {
                 let (worker, source) = (self.worker.clone(), statement.source.clone());
                 rows.when_done(move |more| match calls_for(weight, time + more) {

@@ -6,7 +6,7 @@ use pg_query::protobuf::{
 };
 use pg_query::{DeparseOptions, Node, NodeEnum};
 
-use crate::Parsed;
+use crate::{Parsed, rescan};
 
 /// A shape is cut off after so many bytes.
 const MAX_SHAPE_BYTES: usize = 2 << 10;
@@ -16,9 +16,12 @@ const MAX_SCANNED_BYTES: usize = 16 << 10;
 /// `text` with no comments, each value written as `?`, and each list of values or of rows as its first item.
 pub fn shape_of(text: &str) -> String {
     let text = &text[..text.floor_char_boundary(MAX_SCANNED_BYTES)];
-    // A text may have been cut within a string.
-    let before_quote = || pg_query::scan_tokens(&text[..text.find(['\'', '"', '$', '/'])?]).ok();
-    let tokens = pg_query::scan_tokens(text).ok().or_else(before_quote).unwrap_or_default();
+    // A text may have been cut within its last token or comment.
+    let without_last = || {
+        let (end, ..) = rescan::pieces(text.as_bytes()).filter(|it| !it.2).last()?;
+        pg_query::scan_tokens(&text[..end]).ok()
+    };
+    let tokens = pg_query::scan_tokens(text).ok().or_else(without_last).unwrap_or_default();
     let (mut shape, mut end) = (String::new(), 0);
     for token in tokens {
         let word = match token.token() {
@@ -184,4 +187,14 @@ fn statements_that_differ_in_their_values_have_one_shape() {
         shape_of("INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, 'c')"),
         "INSERT INTO t VALUES (?, ...)"
     );
+}
+
+#[test]
+fn a_long_statement_keeps_its_shape_wherever_it_is_cut() {
+    let long = "x".repeat(MAX_SCANNED_BYTES);
+    for (open, close) in [("'", "'"), ("E'", "'"), ("\"", "\""), ("$a$", "$a$"), ("/* /*", "*/ */")]
+    {
+        let text = format!("INSERT INTO \"a\" VALUES ($1 / 2, 'b', {open}{long}{close})");
+        assert!(shape_of(&text).starts_with("INSERT INTO \"a\" VALUES (? / ?, ?"), "{open}");
+    }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use weir_plan::{NamespaceId, RoleId, SearchPath};
+use weir_sql::Statement;
 use weir_types::{HashMap, ReaderId, Type};
 use weir_views::Pace;
 
@@ -120,13 +121,21 @@ impl Queries {
         let reads = forms.filter_map(|form| form.view_read.as_ref().or(form.timed_read.as_ref()));
         let fills: u64 = reads.map(|read| read.take_fills().0).sum();
 
+        // Only these can be helped by a view or an index. The text of another may hold a password.
+        let is_of_rows = match binding.statement {
+            Statement::Query { .. } => binding.reads_data,
+            Statement::Insert(_) | Statement::Update(_) | Statement::Delete(_) => true,
+            Statement::Chain { .. } | Statement::LockRows(_) => true,
+            _ => false,
+        };
+
         let known = &mut *self.known.lock();
         if known.bytes > MAX_BYTES {
             known.forget_cheaper_half();
         }
         let (costs, _) = known.shapes.entry(shape).or_insert_with_key(|shape| {
             let text = source.parsed.text();
-            let example = (text.len() <= MAX_EXAMPLE_BYTES).then(|| Example {
+            let example = (is_of_rows && text.len() <= MAX_EXAMPLE_BYTES).then(|| Example {
                 text: text.to_owned(),
                 params: binding.params.clone(),
                 path: binding.path().clone(),
@@ -137,7 +146,9 @@ impl Queries {
         costs.times.note(time, calls);
         costs.misses += fills + if is_cached { 0 } else { calls };
         costs.reader = read.map(|read| read.reader);
-        self.histograms[usize::from(binding.statement.writes())].note(time, calls);
+        if is_of_rows {
+            self.histograms[usize::from(binding.statement.writes())].note(time, calls);
+        }
     }
 
     /// Forgets some shapes.

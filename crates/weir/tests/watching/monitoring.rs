@@ -169,11 +169,31 @@ fn a_monitor_sees_every_statement_and_no_row_or_password() {
         "SELECT pg_stat_statements_reset(oid, 0, 0) FROM pg_roles WHERE rolname = 'web'",
     )
     .unwrap();
-    assert_eq!(lines(&mut watcher, listed), both[..1]);
+    let altered = "other ALTER ROLE other PASSWORD ? f 1 t";
+    let others = lines(&mut watcher, &format!("{listed}, 2"));
+    assert_eq!(others, [altered, &both[0]]);
     root.batch_execute("SELECT pg_stat_statements_reset()").unwrap();
     assert_eq!(lines(&mut watcher, listed), [""; 0]);
     root.batch_execute("REVOKE pg_monitor FROM staff").unwrap();
     assert_eq!(code(&mut watcher, "TABLE weir_views"), "42501");
+}
+
+#[test]
+fn statements_of_every_kind_are_counted() {
+    let cluster = start(1);
+    let mut root = cluster.workers[0].connect().unwrap();
+    for (sql, shape) in [
+        ("CREATE TABLE t (id int PRIMARY KEY)", "CREATE TABLE t (id int PRIMARY KEY)"),
+        ("SELECT pg_sleep(0) FROM t", "SELECT pg_sleep(?) FROM t"),
+        ("SELECT pg_notify('c', 'x')", "SELECT pg_notify(?, ...)"),
+        ("SELECT pg_advisory_lock(7)", "SELECT pg_advisory_lock(?)"),
+        ("TRUNCATE t", "TRUNCATE t"),
+        ("CREATE USER web PASSWORD 'secret'", "CREATE USER web PASSWORD ?"),
+    ] {
+        root.batch_execute(sql).unwrap();
+        let calls = format!("SELECT calls FROM pg_stat_statements WHERE query = '{shape}'");
+        assert_eq!(lines(&mut root, &calls), ["1"], "{sql}");
+    }
 }
 
 #[test]

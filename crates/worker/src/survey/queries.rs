@@ -29,9 +29,11 @@ impl Question for ListQueries {
 
     async fn answer(self, worker: &Gateway) -> Shapes {
         let (head, mut shapes) = (worker.stream().head(), Shapes::new());
+        let mut examples = 0;
         for ((_, (database, shape)), mut costs, example) in worker.queries().all() {
             costs.reader.take_if(|id| head.state.catalog.reader(*id).is_none());
-            let suggestion = match example.filter(|_| shapes.len() < MAX_SUGGESTIONS) {
+            examples += usize::from(example.is_some());
+            let suggestion = match example.filter(|_| examples <= MAX_SUGGESTIONS) {
                 Some(example) => {
                     weir_txn::pace(weir_types::fuel::SLICE).await;
                     blocking::if_long(|| suggest(&example, &costs, &head)).await
