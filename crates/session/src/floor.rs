@@ -59,6 +59,8 @@ pub(crate) struct Proofs {
     pub horizon: Option<Horizon>,
     /// The last for each subscription.
     barriers: Vec<Barrier>,
+    /// That of the last `weir.after_lsn`. It holds in every turn.
+    pub lsn: Option<crate::standby::LsnProof>,
 }
 
 impl Proofs {

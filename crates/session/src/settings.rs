@@ -1,6 +1,7 @@
 //! A session's settings. A value is accepted only if Weir then behaves as that value says.
 
 mod definitions;
+mod inherited;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -256,13 +257,19 @@ pub(crate) struct Settings {
     /// What outlives the transaction.
     lasting: Values,
     pub current: Values,
+    inherited: Option<Arc<inherited::Inherited>>,
 }
 
 impl Default for Settings {
     fn default() -> Settings {
         let mut values = Values::default();
         values.path.role = RoleId::PUBLIC;
-        Settings { initial: values.clone(), lasting: values.clone(), current: values }
+        Settings {
+            initial: values.clone(),
+            lasting: values.clone(),
+            current: values,
+            inherited: None,
+        }
     }
 }
 

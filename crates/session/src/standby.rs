@@ -4,10 +4,21 @@ use weir_cluster::{Lsn, Subscription};
 use weir_log::Step;
 use weir_plan::SubscriptionId;
 use weir_sql::Recovery;
+use weir_txn::followed::FollowedTables;
 use weir_txn::statement::Binding;
 use weir_types::{Error, Position, Result};
+use weir_upstream::Freshness;
 
 use crate::Session;
+use crate::settings::{USER, canonical};
+
+/// A position that has all of an upstream's commits before some place in its log.
+#[derive(Clone, Copy)]
+pub(crate) struct LsnProof {
+    subscription: SubscriptionId,
+    lsn: Lsn,
+    position: Position,
+}
 
 impl Session {
     fn own_subscriptions<'a>(
@@ -29,9 +40,25 @@ impl Session {
         Recovery::Standby { lsn, time }
     }
 
-    /// Has the client told if its database has begun or ceased to follow.
+    /// Has the client told if its database has begun or ceased to follow, and takes the settings of any new upstream.
     pub(crate) fn note_standby(&mut self) {
-        let is_standby = self.own_subscriptions(&self.worker.stream().head()).next().is_some();
+        let head = self.worker.stream().head();
+        let is_standby = self.own_subscriptions(&head).next().is_some();
+        // A backup names its own formats, and reads every database.
+        let may_inherit = is_standby && !self.path().crosses_databases;
+        for (id, it) in head.state.subscriptions.iter().filter(|_| may_inherit) {
+            let values = &self.settings.current;
+            if it.definition.database == values.path.database
+                && !self.settings.has_inherited(id)
+                && let Some(defaults) = weir_upstream::session_defaults(
+                    it,
+                    values.get(USER).unwrap_or_default(),
+                    canonical,
+                )
+            {
+                self.settings.inherit(id, defaults);
+            }
+        }
         if is_standby != self.settings.current.is_standby {
             self.settings.set_standby(is_standby);
         }
@@ -52,18 +79,43 @@ impl Session {
         }
     }
 
+    /// Fails if a statement of these `tables` could mean something else than at their upstreams.
+    pub(crate) fn check_upstream_settings(&self, tables: &FollowedTables) -> Result<()> {
+        let mut subscriptions = tables.subscriptions().filter(|_| !self.path().crosses_databases);
+        subscriptions.try_for_each(|id| self.settings.check_inherited(id))
+    }
+
     /// Whether `step` has what `weir.after_lsn` asks of the subscription `id`.
     pub(crate) fn has_lsn_at(&self, step: &Step, id: SubscriptionId) -> bool {
-        self.settings.current.after_lsn.is_none_or(|lsn| weir_upstream::has_reached(step, id, lsn))
+        self.after_lsn(id, step.position) == Ok(step.position)
     }
 
     /// The first position from `floor` on that has what `weir.after_lsn` asks of the subscription `id`, or else what it asks.
+    ///
+    /// That Weir has passed that place proves nothing, since it may be one of a later timeline, or the end of a migration
+    /// that was not yet visible. So each new value is [proved](Self::prove_lsn) once.
     #[inline]
     pub(crate) fn after_lsn(&self, id: SubscriptionId, floor: Position) -> Result<Position, Lsn> {
         let Some(lsn) = self.settings.current.after_lsn else { return Ok(floor) };
-        self.worker
-            .stream()
-            .first_where(floor, |step| weir_upstream::has_reached(step, id, lsn))
-            .ok_or(lsn)
+        let proof = self.proofs.lsn.filter(|it| (it.subscription, it.lsn) == (id, lsn));
+        proof.map(|it| floor.max(it.position)).ok_or(lsn)
+    }
+
+    /// The same, but waits.
+    pub(crate) async fn prove_lsn(
+        &mut self,
+        id: SubscriptionId,
+        floor: Position,
+    ) -> Result<Position> {
+        let lsn = match self.after_lsn(id, floor) {
+            Ok(floor) => return Ok(floor),
+            Err(lsn) => lsn,
+        };
+        let (upstreams, none) = (self.worker.upstreams(), FollowedTables::default());
+        let position =
+            upstreams.await_readable((&none, id), Position(0), Freshness::After(lsn)).await?;
+        self.proofs.lsn = Some(LsnProof { subscription: id, lsn, position });
+        self.proofs.add_barrier(id, position);
+        Ok(floor.max(position))
     }
 }

@@ -41,6 +41,15 @@ impl FollowedTables {
         (!marks.is_empty()).then(|| Arc::new(FollowedTables { marks, has_unverified }))
     }
 
+    /// Those with these `names` of a `subscription`, which may have yet to make them.
+    pub fn named(
+        subscription: SubscriptionId,
+        names: impl Iterator<Item = Arc<str>>,
+    ) -> FollowedTables {
+        let mark = |name| Followed { subscription, name, shape: "".into(), dependents: "".into() };
+        FollowedTables { marks: names.map(mark).map(Arc::new).collect(), has_unverified: false }
+    }
+
     /// The same for their subscription's own queries, which read rows in order to verify them.
     pub fn even_if_unverified(&self) -> Arc<FollowedTables> {
         Arc::new(FollowedTables { marks: self.marks.clone(), has_unverified: false })

@@ -50,9 +50,9 @@ use weir_plan::SubscriptionId;
 use weir_txn::Gateway;
 use weir_types::{Error, Position, SqlState};
 
-pub use self::catalog::literal;
-pub use self::cutover::{CUTOVER_WITHOUT, SettingCheck, Waivers};
-pub use self::reads::{Freshness, has_reached};
+pub use self::catalog::{SessionDefault, SettingCheck, literal, session_defaults};
+pub use self::cutover::{CUTOVER_WITHOUT, Waivers};
+pub use self::reads::Freshness;
 pub use self::wire::{ConnectionOptions, Server};
 
 /// Is told a position that has all which the upstream had committed when it began to wait.

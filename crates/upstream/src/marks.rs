@@ -193,7 +193,7 @@ pub fn format_for(shape: &Shape) -> Option<u32> {
 pub async fn await_format(gateway: &Gateway, format: u32) -> Result<()> {
     let raised = follow::until(gateway.stream(), |step| step.state.format.0 >= format);
     let too_old = |_| {
-        unfit("the cluster cannot yet record which collations, types and policies of the upstream Weir lacks")
+        unfit("the cluster's format cannot yet record such an upstream")
             .with_hint("Finish upgrading its nodes first.")
     };
     timeout(LOCK_WAIT, raised).await.map_err(too_old)?.map(drop)

@@ -116,6 +116,10 @@ impl Upstreams {
 
     /// A connection to a server that can be followed by that role.
     pub(crate) async fn try_out(&self, server: Server) -> Result<Connection> {
+        if server.has_several_hosts() {
+            // A worker could still go back to release 0.3, which takes one.
+            marks::await_format(&self.0.gateway, FORMAT_AFTER_0_3).await?;
+        }
         let mut connection = server.connect(&self.0.gateway).await?;
         catalog::check_server(&mut connection).await.map(|()| connection)
     }

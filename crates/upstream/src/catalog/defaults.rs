@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use weir_cluster::{ApplierCommand, ClusterState, FORMAT_AFTER_0_3};
+use weir_cluster::{ApplierCommand, ClusterState, FORMAT_AFTER_0_3, Subscription};
 use weir_plan::SubscriptionId;
 use weir_types::datetime::Zone;
 use weir_types::{Result, SqlState};
@@ -70,6 +70,57 @@ struct Stored {
 
 /// Values by their names, in lower case.
 pub type Values = BTreeMap<String, String>;
+
+/// Checks that sessions would obey a value for a setting, and spells it as they do.
+pub type SettingCheck = fn(&str, &str) -> Result<String>;
+
+/// `value` as Weir spells it, or else as it is, if Weir would not obey it.
+pub fn spell(check: SettingCheck, name: &str, value: &str) -> Result<String, String> {
+    let is_english =
+        ["en_", "en-", "English", "C.", "POSIX"].iter().any(|it| value.starts_with(it));
+    match name {
+        "lc_numeric" | "lc_time" if is_english => Ok("C".to_owned()),
+        "timezone_abbreviations" if value == "Default" => Ok(value.to_owned()),
+        ZONE if ["Etc/UTC", "GMT"].contains(&value) => Ok("UTC".to_owned()),
+        _ => check(name, value).map_err(|_| value.to_owned()),
+    }
+}
+
+/// What a follower's session is to make of one of its upstream's settings.
+#[derive(Clone, PartialEq)]
+pub enum SessionDefault {
+    /// It has that value already.
+    Usual,
+    /// It is to be given this.
+    Value(String),
+    /// Weir lacks this value, or could not read it.
+    Lacking(Option<String>),
+}
+
+/// The settings of a session of `role` at the upstream of `subscription`, unless they are yet to be read. Those that bear
+/// only on writers are left for the cutover, since the session may write tables of Weir's own.
+pub fn session_defaults(
+    subscription: &Subscription,
+    role: &str,
+    check: SettingCheck,
+) -> Option<Vec<(String, SessionDefault)>> {
+    let Defaults { mut database, mut roles } =
+        serde_json::from_str(subscription.defaults.as_ref()?).ok()?;
+    database.extend(roles.remove(role).unwrap_or_default().values);
+    let hidden = SERVER_SETTINGS.iter().filter(|it| !database.contains_key(it.0));
+    let mut all = Vec::from_iter(hidden.map(|it| (it.0.to_owned(), SessionDefault::Lacking(None))));
+    all.extend(database.into_iter().map(|(name, value)| {
+        let default = match spell(check, &name, &value) {
+            Ok(value) if SERVER_SETTINGS.contains(&(&name, &value)) => SessionDefault::Usual,
+            Ok(value) => SessionDefault::Value(value),
+            Err(value) => SessionDefault::Lacking(Some(value)),
+        };
+        (name, default)
+    }));
+    let of_writers = [ISOLATION, "session_replication_role"];
+    all.retain(|(name, _)| !of_writers.contains(&&**name) && !ROLE_SETTINGS.contains(&&**name));
+    Some(all)
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Defaults {

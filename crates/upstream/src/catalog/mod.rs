@@ -9,7 +9,10 @@ use serde::de::DeserializeOwned;
 use weir_expr::quote_ident;
 use weir_types::{Error, Result, SqlState};
 
-pub use self::defaults::{DEFAULTS_DIGEST, Defaults, ISOLATION, SERVER_SETTINGS};
+pub use self::defaults::{
+    DEFAULTS_DIGEST, Defaults, ISOLATION, SERVER_SETTINGS, SessionDefault, SettingCheck,
+    session_defaults, spell,
+};
 pub use self::dependents::{
     Dependents, Meaning, SequenceUse, UpstreamConstraint, UpstreamIndex, UpstreamSequence,
     check_names,

@@ -19,7 +19,6 @@ use weir_types::{Result, SqlState};
 pub use self::losses::{CUTOVER_WITHOUT, Waivers};
 use self::losses::{Kind, Loss};
 use self::sequences::{Positions, Surveyed};
-pub use self::settings::SettingCheck;
 use crate::catalog::{ColumnShape, Dependents, Shape, qualified};
 use crate::editor::Editor;
 use crate::mirror::identity_index;

@@ -12,12 +12,9 @@ use weir_sql::ddl::MAX_SETTINGS;
 use weir_types::Result;
 
 use super::losses::{Kind, Loss};
-use crate::catalog::{Defaults, ISOLATION, SERVER_SETTINGS, literal};
+use crate::catalog::{Defaults, ISOLATION, SERVER_SETTINGS, literal, spell};
 use crate::editor::Editor;
 use crate::term::Term;
-
-/// Checks that sessions would obey a value for a setting, and spells it as they do.
-pub type SettingCheck = fn(&str, &str) -> Result<String>;
 
 /// Stages all that Weir can have, and says what it has staged and what it cannot.
 pub fn stage(editor: &mut Editor, term: &Term) -> Vec<Loss> {
@@ -102,16 +99,8 @@ impl Stager<'_> {
         self.losses.push(Loss::warning(message));
     }
 
-    /// `value` as Weir spells it, or else as it is, if Weir would not obey it.
     fn spell(&self, name: &str, value: &str) -> Result<String, String> {
-        let is_english =
-            ["en_", "en-", "English", "C.", "POSIX"].iter().any(|it| value.starts_with(it));
-        match name {
-            "lc_numeric" | "lc_time" if is_english => Ok("C".to_owned()),
-            "timezone_abbreviations" if value == "Default" => Ok(value.to_owned()),
-            "timezone" if ["Etc/UTC", "GMT"].contains(&value) => Ok("UTC".to_owned()),
-            _ => (self.term.check_setting)(name, value).map_err(|_| value.to_owned()),
-        }
+        spell(self.term.check_setting, name, value)
     }
 }
 

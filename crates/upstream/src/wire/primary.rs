@@ -93,7 +93,7 @@ impl Server {
         while let Some((nth, outcome)) = asked.next().await {
             match outcome {
                 Ok(primary) if Some(primary.history) == self.followed => return Ok(primary),
-                Err(error) if self.hosts.len() == 1 => return Err(error),
+                Err(error) if !self.has_several_hosts() => return Err(error),
                 outcome => outcomes[nth] = Some(outcome),
             }
             if self.followed.is_none()
@@ -134,7 +134,7 @@ impl Server {
         let ask = async {
             let sql = format!("{STARTED}, pg_is_in_recovery()");
             let [started, is_standby] = replication.values(&sql).await?;
-            if is_standby == "t" && self.hosts.len() > 1 {
+            if is_standby == "t" && self.has_several_hosts() {
                 return Err(failed("it is a standby"));
             } else if is_standby == "t" {
                 let refusal = Error::unsupported("following a standby");

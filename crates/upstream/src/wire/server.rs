@@ -167,6 +167,10 @@ impl Server {
         unknown.map_or(Ok(server), |_| Err(invalid("it has an unknown option")))
     }
 
+    pub(crate) fn has_several_hosts(&self) -> bool {
+        self.hosts.len() > 1
+    }
+
     /// A connection for queries.
     pub(crate) async fn connect(&self, gateway: &Gateway) -> Result<Connection> {
         self.open(gateway, Mode::QUERIES).await

@@ -165,3 +165,42 @@ fn custom_settings_come_from_the_servers_files_too() {
         }
     }
 }
+
+#[test]
+fn a_followers_sessions_have_them_from_the_start() {
+    let mut pair = Pair::apart(
+        small(),
+        "CREATE SCHEMA shop; CREATE TABLE prices AS SELECT 1 AS n; CREATE TABLE shop.prices AS SELECT 2 AS n; CREATE PUBLICATION site FOR ALL TABLES;
+         ALTER DATABASE weir SET search_path = shop, public; ALTER DATABASE weir SET timezone = 'Asia/Tokyo'; ALTER DATABASE weir SET app.tenant = 7;
+         CREATE ROLE app LOGIN SUPERUSER; ALTER ROLE app SET timezone = 'Europe/Paris'",
+    );
+    let read = "SELECT n, '2020-01-01 00:00+00'::timestamptz, current_setting('app.tenant', true) FROM prices";
+    let mut earlier = pair.cluster.workers[0].connect().unwrap();
+    pair.here("CREATE ROLE app LOGIN SUPERUSER");
+    pair.subscribe();
+    for role in ["app", "weir"] {
+        let [ours, theirs] = pair.in_new_sessions(role, read);
+        assert_eq!(ours, theirs, "{role}");
+    }
+    let right = "2|2020-01-01 09:00:00+09|7";
+    assert_eq!([answer(&mut earlier, read).unwrap(), pair.here(read)], [right; 2]);
+    assert_eq!(pair.here(&format!("SET timezone = 'UTC'; {read}")), "2|2020-01-01 00:00:00+00|7");
+    assert_eq!(pair.here(&format!("RESET ALL; {read}")), right);
+}
+
+#[test]
+fn a_session_reads_no_followed_table_under_a_default_that_weir_lacks() {
+    let mut pair =
+        Pair::managing(&format!("{TABLE}; ALTER DATABASE weir SET datestyle = 'ISO, DMY'"));
+    pair.here("CREATE MATERIALIZED VIEW v AS TABLE t; SET datestyle = 'ISO, MDY'");
+    let prepared = pair.weir.prepare("TABLE v").unwrap();
+    pair.here("TABLE t; TABLE v; RESET datestyle");
+    assert_eq!(pair.weir.query(&prepared, &[]).unwrap_err().code().unwrap().code(), "0A000");
+    for read in ["TABLE t", "TABLE v"] {
+        assert!(pair.refused(read, "0A000").contains("ISO, DMY"));
+    }
+    let (restored, _) = pair.backed_up_and_restored();
+    answer(&mut restored.workers[0].connect().unwrap(), "TABLE t").unwrap();
+    pair.here("ALTER DATABASE weir SET datestyle = 'ISO, MDY'");
+    assert_eq!(pair.in_new_sessions("weir", "TABLE t"), ["", ""]);
+}

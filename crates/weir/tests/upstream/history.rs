@@ -109,6 +109,16 @@ fn a_failover_that_loses_a_write_waits_for_the_operator() {
     pair.postgres.crash();
     link.point_at(second.sql());
     pair.upstream = second.connect().unwrap();
+    // Weir is further along the old timeline than the new one has come, and may not know of that yet.
+    pair.there("INSERT INTO orders (n) VALUES (-1)");
+    let mut reader = pair.cluster.workers[0].connect().unwrap();
+    let earlier = pair.here("SELECT pg_wal_lsn_diff(pg_last_wal_replay_lsn(), '0/0')");
+    let earlier = pair
+        .there(&format!("SELECT least(pg_current_wal_insert_lsn(), '0/0'::pg_lsn + {earlier})"));
+    reader
+        .batch_execute(&format!("SET weir.max_staleness = '1h'; SET weir.after_lsn = '{earlier}'"))
+        .unwrap();
+    assert_eq!(reader.simple_query(COUNT).unwrap_err().code().unwrap().code(), "57P03");
     pair.await_error("its timeline 2 began at");
     assert_eq!(pair.here(&format!("SET weir.max_staleness = '1h'; {COUNT}")), "101");
     pair.here("RESET weir.max_staleness");
@@ -132,4 +142,31 @@ fn a_copy_says_which_transaction_it_waits_for() {
     answer(&mut other, "COMMIT").unwrap();
     pair.await_answer(COUNT, "1");
     assert_eq!(pair.here("SELECT last_error FROM weir_subscriptions"), "NULL");
+}
+
+#[test]
+fn no_position_passes_a_migration_that_weir_has_yet_to_see() {
+    let mut pair =
+        Pair::apart(small(), &format!("{ORDERS}; CREATE TABLE other (id int PRIMARY KEY)"));
+    let link = Link::new(pair.postgres.sql(), Duration::from_millis(5));
+    pair.follow_hosts(&link.address.to_string());
+    pair.here("SET weir.consistency = session; SET weir.max_staleness = '1h'");
+    for n in 1..=8 {
+        // The second comes while Weir is following the first.
+        pair.there(&format!("ALTER TABLE other ADD c{n} int"));
+        pair.await_answer(
+            &format!("SELECT count(*) FROM pg_attribute WHERE attname = 'c{n}'"),
+            "1",
+        );
+        pair.there("ALTER TABLE orders ALTER n TYPE int USING n + 1");
+        let lsn = pair.there("SELECT pg_current_wal_insert_lsn()");
+        if n % 2 == 0 {
+            pair.here(&format!("SET weir.after_lsn = '{lsn}'"));
+        } else {
+            let is_replayed =
+                format!("SELECT pg_wal_lsn_diff(pg_last_wal_replay_lsn(), '{lsn}') >= 0");
+            pair.await_answer(&is_replayed, "t");
+        }
+        assert_eq!(pair.here("SELECT n FROM orders"), n.to_string());
+    }
 }

@@ -67,6 +67,7 @@ fn a_backup_names_a_table_that_weir_could_not_even_make() {
     let mut pair = Pair::managing("CREATE TABLE t (id int PRIMARY KEY)");
     pair.there("CREATE TABLE odd (); INSERT INTO odd DEFAULT VALUES");
     pair.await_state("odd", "stopped");
+    pair.refused("TABLE odd", "55000");
     let (dir, url) = (
         tempfile::tempdir().unwrap(),
         format!("--url=postgresql://weir@{}/weir", pair.cluster.workers[0].sql()),

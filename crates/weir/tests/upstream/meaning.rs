@@ -1,6 +1,11 @@
-//! A statement means what it does at the upstream, or gets an error: under row security, and in another encoding.
+//! A statement means what it does at the upstream, or gets an error: under row security, in another encoding, and just after a migration.
 
-use crate::{Pair, answer};
+use std::time::Duration;
+
+use weir_harness::wait_for;
+
+use crate::link::Link;
+use crate::{Pair, answer, small};
 
 #[test]
 fn a_table_with_row_security_is_refused_to_the_roles_that_it_would_bind() {
@@ -114,4 +119,29 @@ fn a_letter_that_the_upstream_may_not_know_gets_its_cases_or_a_refusal() {
         }
         pair.assert_alike(&["SELECT upper(c), a = 'ɤ' FROM t"]);
     }
+}
+
+#[test]
+fn a_strict_read_is_bound_to_the_schema_that_the_upstream_has() {
+    let mut pair = Pair::apart(
+        small(),
+        "CREATE TABLE orders (id int PRIMARY KEY, amount text, name text); INSERT INTO orders VALUES (1, '5', 'x');
+         CREATE TABLE users (id int PRIMARY KEY, name text); INSERT INTO users VALUES (1, 'ann'); CREATE PUBLICATION site FOR ALL TABLES",
+    );
+    let link = Link::new(pair.postgres.sql(), Duration::from_millis(5));
+    pair.here(&format!(
+        "CREATE SUBSCRIPTION site CONNECTION 'postgres://weir@{}/weir' PUBLICATION site",
+        link.address
+    ));
+    for (migration, query) in [
+        ("ALTER amount TYPE int USING amount::int", "SELECT sum(amount) FROM orders"),
+        ("DROP name", "SELECT name FROM orders JOIN users USING (id)"),
+        ("ALTER id TYPE bigint", "SELECT count(*) FROM orders WHERE id = '5000000000'"),
+    ] {
+        pair.there(&format!("ALTER TABLE orders {migration}"));
+        pair.assert_alike(&[query]);
+    }
+    pair.there("ALTER TABLE orders ADD note text");
+    let prepared = wait_for("the statement", || Ok(pair.weir.prepare("TABLE orders")?)).unwrap();
+    assert_eq!(prepared.columns().len(), 3);
 }

@@ -29,6 +29,8 @@ fn values_of_every_type_are_copied_and_followed() {
         ),
     );
     let things = r#""odd ""schema"."Things""#;
+    // The upstream's session is older than those defaults.
+    pair.here("SET DateStyle = 'ISO, MDY'; SET extra_float_digits = 1");
     pair.assert_same(&[things]);
     pair.there(&format!("{}; UPDATE {things} SET id = id + 10, t = 'high' WHERE id < 3; DELETE FROM {things} WHERE id = 4", insert(3)));
     pair.assert_same(&[things]);

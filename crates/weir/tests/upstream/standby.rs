@@ -56,7 +56,7 @@ fn a_follower_looks_like_a_standby_until_its_cutover() {
 }
 
 #[test]
-fn a_read_after_an_lsn_has_that_commit_and_does_not_ask_the_upstream() {
+fn a_read_after_an_lsn_has_that_commit_and_asks_the_upstream_only_once() {
     let mut pair = Pair::following(small(), NOTES);
     pair.here("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM notes");
     pair.refused("SET weir.after_lsn = 'soon'", "22023");
@@ -88,8 +88,9 @@ fn a_read_after_an_lsn_has_that_commit_and_does_not_ask_the_upstream() {
     for read in ["TABLE total", "TABLE notes", "BEGIN; TABLE notes"] {
         pair.refused(read, "57014");
     }
-    pair.postgres.crash();
     pair.here(&format!("ROLLBACK; SET weir.after_lsn = '{reached}'; RESET statement_timeout"));
+    pair.here("TABLE total");
+    pair.postgres.crash();
     assert_eq!(pair.here("SELECT count(*) FROM notes"), count.to_string());
 }
 

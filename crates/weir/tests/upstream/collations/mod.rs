@@ -375,3 +375,14 @@ fn rows_from_before_an_upgrade_are_searched_for_letters_with_other_cases() {
         pair.await_refusal("SELECT upper(nick) FROM users");
     }
 }
+
+#[test]
+fn no_second_host_is_stored_while_a_worker_could_go_back_to_0_3() {
+    let mut pair = Pair::followed_by_0_3("LOCALE 'C.UTF-8'");
+    pair.cluster.workers[0].stop().unwrap();
+    pair.cluster.workers[0].start_as(WEIR.as_ref()).unwrap();
+    pair.weir = wait_for("the worker", || pair.cluster.workers[0].connect()).unwrap();
+    let url = pair.site_url().replace("/site", &format!(",{}/site", pair.postgres.sql()));
+    let refusal = pair.refused(&format!("ALTER SUBSCRIPTION site CONNECTION '{url}'"), "55000");
+    assert!(refusal.contains("Finish upgrading"), "{refusal}");
+}
