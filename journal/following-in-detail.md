@@ -40,7 +40,7 @@
 | The expression of an index fails on a row | The table is copied again without that index, and `last_error` says so |
 | A partition has its own generation expression, or is published without its root under `publish_via_partition_root` | The table stops. A stopped table is tried again now and then |
 
-Views and grants stay with a table that is renamed. If it is dropped, its views pass to the next table with its name. A view survives the drop of a column if another column takes its name.
+Views and grants stay with a table that is renamed. If it is dropped, its views pass to the next table with its name. A view survives the drop of a column if another column takes its name, unless that is in another place and the view has a `*` or a list of column aliases.
 
 Weir computes generated columns, and checks each value against the stream, or else has the upstream compute it again. For that the role needs `USAGE` on the schema of any function or operator in the expression.
 The text of a float or a `bytea` depends on the writer's settings. So a column that is generated from one stops its table, unless the stream has its values, as it does under `--follow` from PostgreSQL 18 on.

@@ -29,4 +29,4 @@ A worker of 0.3 would make the cutover without any of this, and the statement ca
 
 ## Left as it is
 
-Sessions that are open keep their settings, as after `ALTER DATABASE`. While Weir only follows, its sessions have its own defaults, and `CREATE SUBSCRIPTION` names those that will change. Timeouts change no result. A name with a dot that is only in the server's files cannot be listed without a superuser.
+Sessions that are open keep their settings, as after `ALTER DATABASE`. Timeouts change no result. Later, [a follower's sessions](bugs/22.10-follower-had-other-settings.md) took the defaults too, and [the server's own files](bugs/22.11-cutover-checks-went-by-utc.md) were read.

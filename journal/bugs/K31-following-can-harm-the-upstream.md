@@ -23,7 +23,7 @@ The first fix, [`REPLICA IDENTITY FULL`](13.17-upstream-updates-fail.md), made i
 
 **Cost.** One session. A long stop ends in a new copy. A smart shutdown waits for the session, unless the role can read the server's files and so see it coming.
 
-**Open.** If the upstream restarts while Weir is stopped, the loop is gone and the slot stays. PostgreSQL runs no SQL when it starts, so only the options above would help.
+**Since then.** The loop is gone if the upstream restarts while Weir is stopped, and PostgreSQL runs no SQL when it starts. So a new subscription [demands the setting](../one-history-of-an-upstream.md) after all, at the cost of one more step. The loop serves only a server that lacks it later, and the cluster is then not healthy.
 
 ## Replica identities
 
@@ -71,4 +71,4 @@ A `GRANT` takes no lock on its table, and fails with "tuple concurrently updated
 A decoder that needs no publication, such as `test_decoding`, would end the refusals. It would take a second parser and a plugin that not every server has, and has not been tried.
 
 **Tests.** `crates/weir/tests/upstream/harm.rs`, and the last two in `replica_identities.rs`.
-Expected failures: `tests/known-bugs/restarted_upstream_keeps_the_log.py`, `full_identity_refuses_column_lists.py` and `publication_fails_upstream_statements.py`.
+Expected failures: `tests/known-bugs/full_identity_refuses_column_lists.py` and `publication_fails_upstream_statements.py`.

@@ -17,9 +17,6 @@ Wherever the cases may differ, under ICU too, each new primary key is looked up,
 | A second kind of value, with ASCII's cases | It would be exact for `C`, but needs a new format for keys and a rewrite of every such index |
 | Answer under ICU, so that lookups by e-mail address work without asking for `C` | The first fix did. But ICU lowers `İ` to two characters, and a `Σ` that ends a word to `ς`, so `name = 'ipek'` found `İpek` here and not there. `lower` is refused under ICU for the same reason |
 
-**What is left.**
-
-- An upstream with an older Unicode lacks the newest capitals. Beside glibc 2.36, `upper` differs for `ƛ` and `ɤ`.
-- A table that 0.3 followed is refused nothing of this until its locale has been read, and a row that 0.3 replaced is missing until the table is copied again.
+**What it left** has since been fixed: [the newest capitals](22.13-text-had-other-bytes-and-cases.md), and [a row that 0.3 replaced](22.5-replaced-row-stayed-missing.md).
 
 **Test.** `crates/weir/tests/upstream/collations/citext.rs`.

@@ -14,6 +14,6 @@ Refusing the role would have stopped subscriptions that worked in 0.2, and merel
 **Cost.** For such a role, all tables are emptied and copied after each restart of the upstream, at the upgrade from 0.2, and once that right has been granted or revoked.
 A read may wait for the upstream's `wal_writer_delay`.
 
-**Left.** For such a role, DDL that is lost without a new start of the server goes unnoticed, as when a virtual machine is put back with its memory.
+**Since then.** That missed DDL which is lost without a new start of the server, as when a virtual machine is put back with its memory. So the right is now [demanded](../one-history-of-an-upstream.md), with an error that has the `GRANT`. A subscription without it stops following until then.
 
-**Test.** `crates/weir/tests/upstream/failures.rs`: `a_role_that_may_emit_no_logical_message_follows_and_keeps_no_lost_migration`.
+**Test.** `crates/weir/tests/upstream/failures.rs`: `a_role_must_be_able_to_emit_logical_messages_and_then_keeps_no_lost_migration`.
