@@ -170,12 +170,12 @@ impl Session {
                     }
                 }
                 Ok(binding) => break binding,
+                Err(error) if may_be_news(&error) && std::mem::take(&mut may_lack_news) => {
+                    self.guard.interrupt.check()?;
+                    self.worker.latest().await?;
+                    Box::pin(self.worker.upstreams().await_new_names()).await;
+                }
                 Err(error) => {
-                    if std::mem::take(&mut may_lack_news)
-                        && Box::pin(self.await_schema_for(source, &error)).await?
-                    {
-                        continue;
-                    }
                     let later =
                         Box::pin(self.await_schemas_in(source.parsed.text(), &catalog)).await?;
                     if later.is_some() && self.pinned_catalog().is_none() {
@@ -243,13 +243,6 @@ impl Session {
         }
         let is_current = self.worker.stream().has_all_news();
         let mut statement = self.bind(source).await?;
-        // Its client is told its columns, which an upstream may just have changed.
-        if let LastBinding::Whole(binding) = statement.last_binding()
-            && binding.followed.is_some()
-            && Box::pin(self.await_upstream_to_prepare(&binding)).await?
-        {
-            statement = self.bind(source).await?;
-        }
         // Its types last as long as it does, so they must not be from before a migration that has returned.
         let keeps_params = !name.is_empty() && !statement.params().is_empty();
         let has_types = match self.pinned_catalog() {

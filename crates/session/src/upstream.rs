@@ -3,25 +3,18 @@
 //! A session's promises count from the upstream's commits. So the staleness bound applies to the subscription too, and a
 //! read that is strict, or that `auto` makes so, waits for all that the upstream has committed.
 
-use std::time::Duration;
-
 use smallvec::SmallVec;
-use tokio::time::timeout;
 use weir_cluster::{ConnectionString, Settings, SubscriptionDefinition};
 use weir_log::Step;
 use weir_plan::SubscriptionId;
 use weir_sql::SubscriptionStatement;
 use weir_txn::followed::{FollowedTables, is_fresh};
-use weir_txn::statement::{Binding, Source};
+use weir_txn::statement::Binding;
 use weir_types::{Error, Notice, Position, Result, SqlState};
 use weir_upstream::{CUTOVER_WITHOUT, Freshness, Waivers};
 
 use crate::Session;
-use crate::prepare::may_be_news;
 use crate::settings::Consistency;
-
-/// How long a statement that fails to bind waits for an upstream's schema, unless it is a strict read.
-const SCHEMA_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Session {
     /// Runs `CREATE`, `ALTER` or `DROP SUBSCRIPTION`.
@@ -170,50 +163,6 @@ impl Session {
             }
         }
         Ok(floor)
-    }
-
-    /// Whether a read of tables must have all that its upstream has committed, and so its migrations too.
-    fn awaits_upstreams(&self) -> bool {
-        let settings = &self.settings.current;
-        settings.is_standby
-            && self.past().is_none()
-            && (self.are_tables_strict() || settings.after_lsn.is_some())
-    }
-
-    /// Waits until the schema has what might let `source` bind, which has failed with `error`. Says whether to try again.
-    pub(crate) async fn await_schema_for(
-        &mut self,
-        source: &Source,
-        error: &Error,
-    ) -> Result<bool> {
-        let is_strict = self.awaits_upstreams();
-        if !is_strict && !may_be_news(error) {
-            return Ok(false);
-        }
-        self.guard.interrupt.check()?;
-        self.worker.latest().await?;
-        let (upstreams, database) = (self.worker.upstreams(), self.path().database);
-        let schema = upstreams.await_schema(database, source.parsed.text());
-        match is_strict && source.parsed.is_select() {
-            true => self.fresh_guard().run(schema).await?,
-            false => _ = timeout(SCHEMA_PATIENCE, schema).await,
-        }
-        Ok(true)
-    }
-
-    /// Waits as a run of `binding` would, if that is for all of an upstream's commits. Says whether it has.
-    pub(crate) async fn await_upstream_to_prepare(&mut self, binding: &Binding) -> Result<bool> {
-        let is_due = self.awaits_upstreams() && self.transaction.is_none() && !self.in_batch();
-        let Some(tables) = binding.followed.as_deref().filter(|_| is_due) else { return Ok(false) };
-        let (guard, worker) = (self.fresh_guard(), self.worker.clone());
-        guard
-            .run(async {
-                worker
-                    .reach(self.await_upstream((binding, tables), Position(0), false).await?)
-                    .await
-            })
-            .await?;
-        Ok(true)
     }
 
     /// Whether `tables` are known to be readable at `position`.

@@ -3,6 +3,7 @@
 //! A run waits for the upstream's barrier, and then binds again. But an error of binding and the description of a prepared
 //! statement reach the client before any run, so they wait for that barrier too. The run then has it already.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::timeout;
@@ -39,12 +40,28 @@ impl Session {
             .iter()
             .filter(|(_, it)| it.definition.database == self.path().database);
         let text = text.to_lowercase();
-        let mentioned = own
-            .flat_map(|(id, _)| catalog.followed_by(id))
-            .filter(|(table, _)| mentions(&text, &table.name))
-            .map(|(table, _)| (ObjectId::Table(table.id), LockMode::AccessShare))
-            .collect();
-        let Some(tables) = FollowedTables::of(&mentioned, catalog) else { return Ok(None) };
+        let views = catalog.views().filter(|it| !it.materialized && mentions(&text, &it.name));
+        let beneath = Vec::from_iter(
+            views.flat_map(|it| catalog.views_from(it)).flat_map(|it| it.uses.iter().copied()),
+        );
+        let mut tables = FollowedTables::default();
+        for (id, subscription) in own {
+            let made = catalog.followed_by(id).filter(|(table, _)| {
+                mentions(&text, &table.name) || beneath.contains(&ObjectId::Table(table.id))
+            });
+            let made = made.map(|(table, _)| (ObjectId::Table(table.id), LockMode::AccessShare));
+            FollowedTables::of(&made.collect(), catalog).inspect(|it| tables.add(it));
+            // Some may have stopped before they could be made.
+            let is_unmade =
+                |name: &&Arc<str>| catalog.followed_by(id).all(|(_, it)| it.name != **name);
+            let own_name =
+                |name: &str| name.rsplit('.').next().unwrap_or(name).trim_matches('"').to_owned();
+            let listed = subscription.unreadable.keys().filter(|it| mentions(&text, &own_name(it)));
+            tables.add(&FollowedTables::named(id, listed.filter(is_unmade).cloned()));
+        }
+        if tables.subscriptions().next().is_none() {
+            return Ok(None);
+        }
         self.await_schemas(&tables, catalog).await
     }
 
@@ -65,16 +82,16 @@ impl Session {
         tables: &FollowedTables,
         known: &Catalog,
     ) -> Result<Option<Position>> {
-        if !self.are_tables_strict()
-            || self.settings.current.after_lsn.is_some()
-            || self.past().is_some()
-        {
+        let has_lsn = self.settings.current.after_lsn.is_some();
+        if !self.are_tables_strict() && !has_lsn || self.past().is_some() {
             return Ok(None);
         }
         let (guard, mut floor) = (self.fresh_guard(), Position(0));
         for id in Vec::from_iter(tables.subscriptions()) {
+            floor = guard.run(self.prove_lsn(id, floor)).await?;
             let (least, freshness) = match self.barrier(id) {
                 Some(barrier) => (floor.max(barrier), Freshness::Proved),
+                None if has_lsn => (floor, Freshness::Proved),
                 None => (floor, Freshness::Latest),
             };
             // A table that is being copied again has its old columns until it is readable.

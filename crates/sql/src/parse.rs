@@ -32,11 +32,6 @@ impl Parsed {
         &self.text
     }
 
-    /// Whether it is a `SELECT`, a `TABLE` or a `VALUES`.
-    pub fn is_select(&self) -> bool {
-        matches!(self.node.as_deref(), Some(NodeEnum::SelectStmt(_)))
-    }
-
     /// Its text, if that is sure to [`parse`] to the same tree. The subject of a `PREPARE`, for one, has the text of the whole.
     pub fn own_text(&self) -> Option<&Arc<str>> {
         Some(&self.origin.text).filter(|text| !text.is_empty())

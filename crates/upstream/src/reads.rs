@@ -8,11 +8,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
-use weir_cluster::{ClusterState, Lsn, Obstacle, Settings, Subscription};
+use tokio::time::{Instant, sleep, timeout};
+use weir_cluster::{ClusterState, Lsn, Obstacle, Settings, Subscription, Unreadable};
 use weir_log::Step;
 use weir_net::Request;
-use weir_plan::{Catalog, NamespaceId, ObjectId, SubscriptionId};
+use weir_plan::SubscriptionId;
 use weir_txn::followed::{FollowedTables, is_fresh};
 use weir_types::{Error, Position, Result, SqlState};
 
@@ -206,45 +206,27 @@ impl Upstreams {
         }
     }
 
-    /// Waits until the followed tables of `database` that `text` may be about are defined as at their upstreams.
-    ///
-    /// It is a statement that cannot be bound, so its tables are guessed from its words. One too many costs a wait.
-    pub async fn await_schema(&self, database: NamespaceId, text: &str) -> Result<()> {
-        let (stream, text) = (self.0.gateway.stream(), text.to_lowercase());
+    /// Gives the appliers a moment to bring the tables and columns that the upstreams have just been given.
+    pub async fn await_new_names(&self) {
+        let stream = self.0.gateway.stream();
         let subscriptions = stream.head().state.subscriptions.clone();
-        let is_live = |it: &Subscription| {
-            it.definition.database == database && it.as_of.is_some() && !it.is_failing
-        };
-        for (id, _) in subscriptions.iter().filter(|(_, it)| is_live(it)) {
-            let barrier = self
-                .await_readable((&FollowedTables::default(), id), Position(0), Freshness::Latest)
-                .await?;
-            let state = stream.head().state.clone();
-            let listed =
-                state.subscriptions.get(id).into_iter().flat_map(|it| it.unreadable.keys());
-            let named = listed.filter(|name| may_be_about(&text, name, &state.catalog, id));
-            let tables = FollowedTables::named(id, named.cloned());
-            self.await_readable((&tables, id), barrier, Freshness::Proved).await?;
+        let live = subscriptions.iter().filter(|(_, it)| it.as_of.is_some() && !it.is_failing);
+        for id in Vec::from_iter(live.map(|(id, _)| id)) {
+            let has_all_tables = |step: &Step| {
+                let unreadable =
+                    following(step, id).into_iter().flat_map(|it| it.unreadable.iter());
+                let mut copied = unreadable.filter(|(_, state)| **state == Unreadable::Copying);
+                copied.all(|(name, _)| {
+                    step.state.catalog.followed_by(id).any(|(_, mark)| mark.name == *name)
+                })
+            };
+            let brought = async {
+                stream.wait_for(self.prove(id, Freshness::Latest).await).await;
+                weir_txn::follow::until(stream, has_all_tables).await
+            };
+            let _ = timeout(READ_WAITS[0], brought).await;
         }
-        Ok(())
     }
-}
-
-/// Whether `text`, in lower case, has the name of a table of the subscription `id`, or that of a view above it.
-fn may_be_about(text: &str, table: &str, catalog: &Catalog, id: SubscriptionId) -> bool {
-    let is_in_word = |it: char| it.is_alphanumeric() || it == '_';
-    let has = |name: &str| {
-        let name = name.to_lowercase();
-        text.split(|it| !is_in_word(it))
-            .any(|word| name.split(|it| !is_in_word(it)).rfind(|it| !it.is_empty()) == Some(word))
-    };
-    let made = catalog.followed_by(id).find(|(_, mark)| *mark.name == *table);
-    let is_above = |view| {
-        made.is_some_and(|(table, _)| {
-            catalog.views_from(view).any(|it| it.uses.contains(&ObjectId::Table(table.id)))
-        })
-    };
-    has(table) || catalog.views().any(|view| has(&view.name) && is_above(view))
 }
 
 fn behind(state: &ClusterState, id: SubscriptionId) -> Error {

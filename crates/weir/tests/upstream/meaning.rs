@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use weir_harness::wait_for;
-
 use crate::link::Link;
 use crate::{Pair, answer, small};
 
@@ -122,26 +120,21 @@ fn a_letter_that_the_upstream_may_not_know_gets_its_cases_or_a_refusal() {
 }
 
 #[test]
-fn a_strict_read_is_bound_to_the_schema_that_the_upstream_has() {
+fn a_read_through_a_view_or_after_an_lsn_is_bound_to_the_upstreams_schema() {
     let mut pair = Pair::apart(
         small(),
-        "CREATE TABLE orders (id int PRIMARY KEY, amount text, name text); INSERT INTO orders VALUES (1, '5', 'x');
-         CREATE TABLE users (id int PRIMARY KEY, name text); INSERT INTO users VALUES (1, 'ann'); CREATE PUBLICATION site FOR ALL TABLES",
+        "CREATE TABLE orders (id int PRIMARY KEY, a text, b text); INSERT INTO orders VALUES (1, '5', '6'); CREATE PUBLICATION site FOR ALL TABLES",
     );
     let link = Link::new(pair.postgres.sql(), Duration::from_millis(5));
     pair.here(&format!(
         "CREATE SUBSCRIPTION site CONNECTION 'postgres://weir@{}/weir' PUBLICATION site",
         link.address
     ));
-    for (migration, query) in [
-        ("ALTER amount TYPE int USING amount::int", "SELECT sum(amount) FROM orders"),
-        ("DROP name", "SELECT name FROM orders JOIN users USING (id)"),
-        ("ALTER id TYPE bigint", "SELECT count(*) FROM orders WHERE id = '5000000000'"),
-    ] {
-        pair.there(&format!("ALTER TABLE orders {migration}"));
-        pair.assert_alike(&[query]);
-    }
-    pair.there("ALTER TABLE orders ADD note text");
-    let prepared = wait_for("the statement", || Ok(pair.weir.prepare("TABLE orders")?)).unwrap();
-    assert_eq!(prepared.columns().len(), 3);
+    pair.here("CREATE VIEW amounts AS SELECT a FROM orders");
+    pair.there("ALTER TABLE orders ALTER a TYPE int USING a::int");
+    assert_eq!(pair.here("SELECT sum(a) FROM amounts"), "5");
+    pair.there("ALTER TABLE orders ALTER b TYPE int USING b::int");
+    let lsn = pair.there("SELECT pg_current_wal_insert_lsn()");
+    pair.here(&format!("SET weir.after_lsn = '{lsn}'"));
+    assert_eq!(pair.here("SELECT sum(b) FROM orders"), "6");
 }
