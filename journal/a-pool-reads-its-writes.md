@@ -14,7 +14,7 @@ A hit takes the path that it took. Strict reads share their proofs twice over: a
 **Outages.** A connection that raises `weir.max_staleness` is `session` throughout. If it is the cluster's bound that is raised, reads of tables stay strict while the log answers, and meet that bound when it does not.
 
 **Batches.** A batch has one position. If it starts with a view and goes on to a table, the first read has chosen a position that may be too old. Looking ahead would slow every pipelined hit. So the read of the table
-asks the views whether the earlier answers still hold at the latest position, and if they do not, the batch is run again. A batch whose client has been sent a reply already [may have to stay where it is](floors-and-shortcuts.md).
+asks the views whether the earlier answers still hold at the latest position, and if they do not, the batch is run again. A batch that is to send a reply early [does that first](floors-and-shortcuts.md).
 
 **Measured.** Three voters and three workers of two threads on loopback, and `pgbench` with prepared statements. The machine's 32 cores were shared and overloaded (load 70 to 85), which makes every wait for another process long.
 These are three runs of 2 s of a development build.

@@ -13,9 +13,9 @@ A serializable batch that begins with a cached answer *lags* (`lag.rs`), and the
 **The hard case** is a client that fetches the view's answer by a Flush, and then reads a table. The answer may lack a write that the table must have, and both must be of one snapshot. The options:
 
 1. *Stay at the old position,* as 0.4 did. The table's read then lacks an acknowledged write.
-2. *Wait for a proof before every early reply.* It is always right, and the simplest. But a read of a view would gain a round trip, and lose its grace.
+2. *Wait for a proof before every early reply.* Chosen, since no other is always right. A batch that a Flush leaves open gains a round trip, and its answers lose their grace.
 3. *Give `40001` if the answer lacked a write from before the batch.* Built twice: by a proof that the early reply asked for and did not wait for, which a later write could overtake, and by the entries' times. The test of serializability refused it, since a batch that only reads must never fail.
-4. *Move on if the answers still hold, and otherwise stay.* A connection that has had to stay takes the second way from then on. Chosen, so the first such batch of a connection can still miss a write.
+4. *Move on if the answers still hold, and otherwise stay.* A connection that has had to stay takes the second way from then on. Built, and it left the first such batch of each connection wrong. An independent test then found two more ways to lose the means of running a batch again: a row limit, and 16 MiB of replies.
 
 **A lock's floor.** A serializable transaction whose earlier reads have changed cannot move past its lock's last holder. PostgreSQL stays at its snapshot too. But a batch that nobody has seen is run again instead, and keeps its locks meanwhile. If it let them go, it would lose in the same way each time.
 
@@ -38,6 +38,7 @@ Batches that lock row by row can deadlock, and an independent test found one tra
 | A batch of *n* inserts with serial ids | *n* + 1 | 2*n* + 1 |
 | A batch of *n* writes under `lock_timeout`, or a whole block under `statement_timeout` | 1 | *n* + 1 |
 | An update of a hot row and an insert with a serial id, at once | 2, and the leader redoes the update | 4, and the row is held for 3 |
-| A batch of plain writes, or of reads of views | unchanged | |
+| A serializable batch of views that a Flush leaves open | 0 | 1 |
+| A batch of plain writes, or of reads of views with their Sync | unchanged | |
 
 **Left.** A batch without locks still waits for rows at its commit. So it can hold a table that a later statement of its own has read while it waits, and deadlock with a transaction that has the row and then locks that table.

@@ -8,6 +8,6 @@
 
 **Fix.** A batch locks what it has written before a statement that draws or reads the clock. A statement that does both is run again if a holder of its row has committed since its snapshot. A batch that is run again does not replay values that it drew under a lock. See [floors and shortcuts](../floors-and-shortcuts.md).
 
-**Cost.** A round trip to the leader for each later write of such a batch, so about twice the trips for a pipeline of inserts with serial ids. A single statement with both takes locks even in autocommit, and leaves a gap in the ids when it is run again.
+**Cost.** A round trip to the leader for each later write of such a batch, so about twice the trips for a pipeline of inserts with serial ids. A single statement with both takes locks even in autocommit, and leaves a gap in the ids when it is run again. A pipeline that updates a row, then fetches a new id, and then conflicts, gets `40001` where it used to be run again with that id.
 
 **Test.** `values_that_are_taken_under_a_rows_lock_rise_with_its_holders` in `crates/weir/tests/sessions/shortcuts.rs`.

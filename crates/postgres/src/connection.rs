@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use weir_session::{Outcome, Registration, Session, Worker, pace};
 use weir_types::{CACHE_LINE, Error, Lease, Result, SqlState, blocking, panics, prefetch};
@@ -171,7 +172,7 @@ impl Connection {
                     Box::pin(self.send_remainder(*remainder)).await?;
                 }
                 if self.wire.is_full() && !self.holds_back() {
-                    self.flush().await?;
+                    self.send_full_output().boxed().await?;
                 }
                 continue;
             }
@@ -189,7 +190,9 @@ impl Connection {
             };
             pace(0).await;
             match result {
-                Ok(()) if self.wire.is_full() && !self.holds_back() => self.flush().await?,
+                Ok(()) if self.wire.is_full() && !self.holds_back() => {
+                    self.send_full_output().boxed().await?
+                }
                 Ok(()) => {}
                 Err(error) if self.is_fatal(&error) => return Err(error),
                 Err(error) => {

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use weir_session::{Format, Formats, Outcome, Params, Portal, Prepared, Rows, Session};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Result, Type, Value, blocking, fuel, utf8};
@@ -141,6 +142,9 @@ impl Connection {
     }
 
     pub(crate) async fn execute(&mut self, name: &str, max_rows: Option<usize>) -> Result<()> {
+        if max_rows.is_some() && self.session.portal(name)?.statement.binding.lock().reads_data {
+            self.catch_up_to_suspend().boxed().await?;
+        }
         let mut portal = self.session.take_portal(name)?;
         self.session.read_in_parts(max_rows.filter(|_| portal.statement.is_any_query()));
         let rest = self.run_portal(name, &mut portal, max_rows).await;

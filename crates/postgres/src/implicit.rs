@@ -121,7 +121,7 @@ impl Transcript {
 
     /// Whether it is complete, and all its replies can still be replaced.
     pub(crate) fn is_unsent(&self, wire: &Wire) -> bool {
-        !self.incomplete && self.steps.first().is_some_and(|step| step.start >= wire.sent())
+        !self.incomplete && self.steps.first().is_none_or(|step| step.start >= wire.sent())
     }
 
     /// A prepared statement has been closed, so its name may come to mean another.

@@ -20,6 +20,7 @@ mod frontend;
 mod hit;
 mod implicit;
 mod interval;
+mod lag;
 mod login;
 mod notification;
 mod pipeline;

@@ -27,6 +27,8 @@ pub(crate) struct Reply {
     /// The hash and the length of the parts that have left the output.
     passed: Option<Box<(Xxh3, usize)>>,
     pub destination: Destination,
+    /// Whether it was given up before any of it was sent, since its batch could not [catch up](crate::lag).
+    pub is_outdated: bool,
 }
 
 pub(crate) enum Destination {
@@ -60,7 +62,12 @@ impl Replacements {
 impl Reply {
     /// One for the client that starts here.
     pub(crate) fn new(wire: &Wire) -> Reply {
-        Reply { start: wire.written(), passed: None, destination: Destination::Client }
+        Reply {
+            start: wire.written(),
+            passed: None,
+            destination: Destination::Client,
+            is_outdated: false,
+        }
     }
 
     /// That of all of it, once its last part is in the output.
@@ -84,7 +91,7 @@ impl Reply {
 
 impl Connection {
     /// Deals with an output that is full in the middle of `reply`, unless it says that all of that must be sent.
-    pub(crate) fn must_send(&mut self, reply: &mut Reply) -> Result<bool> {
+    pub(crate) async fn must_send(&mut self, reply: &mut Reply) -> Result<bool> {
         if !matches!(reply.destination, Destination::Client) {
             reply.pass(&self.wire);
             return self.divert(reply).map(|()| false);
@@ -94,6 +101,9 @@ impl Connection {
             return Ok(false);
         }
         if self.session.in_batch() {
+            if reply.start >= self.wire.sent() {
+                self.catch_up_to_send().await.inspect_err(|_| reply.is_outdated = true)?;
+            }
             reply.pass(&self.wire);
         }
         Ok(true)

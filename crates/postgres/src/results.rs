@@ -1,7 +1,8 @@
 //! Sends what has come of a statement: its tag or its rows, as fast as the client takes them.
 
-use weir_session::{Outcome, Rows};
-use weir_types::{Result, blocking};
+use futures::future::BoxFuture;
+use weir_session::{Company, Outcome, Rows};
+use weir_types::{Error, Result, blocking};
 
 use crate::backend::Signal;
 use crate::connection::Connection;
@@ -19,9 +20,29 @@ impl Connection {
         max_rows: Option<usize>,
     ) -> Result<Option<Rows>> {
         let mut reply = Reply::new(&self.wire);
-        let rest = self.write_reply(request, outcome, max_rows, &mut reply).await?;
+        let rest = match self.write_reply(request, outcome, max_rows, &mut reply).await {
+            Err(conflict) if reply.is_outdated => {
+                self.wire.take_back(reply.start);
+                return self.reply_after_rerun(conflict, request, max_rows).await;
+            }
+            rest => rest?,
+        };
         self.record(request, &mut reply, (rest.is_some(), max_rows));
         Ok(rest)
+    }
+
+    /// Runs the batch again for a `conflict` that came in the middle of a reply, and then that statement.
+    fn reply_after_rerun<'a>(
+        &'a mut self,
+        conflict: Error,
+        request: Request<'a>,
+        max_rows: Option<usize>,
+    ) -> BoxFuture<'a, Result<Option<Rows>>> {
+        Box::pin(async move {
+            self.start_over(conflict, false).await?;
+            let outcome = self.run(request, Company::Batch).await?.or_outdated()?;
+            self.reply(request, outcome, max_rows).await
+        })
     }
 
     /// Notes a reply that has been written, in case its batch is run again. Its `extent` is whether it has left rows
@@ -91,7 +112,7 @@ impl Connection {
         let columns = request.statement.columns().expect("it has returned rows");
         let (mut count, mut delivery) = (0, Delivery::of(rows, self.session.budget()));
         // The description of very many columns must not pass for a row that has been admitted.
-        if self.wire.is_full() && self.must_send(reply)? {
+        if self.wire.is_full() && self.must_send(reply).await? {
             Box::pin(self.flush()).await?;
         }
         let is_iso = interval::is_restyled(&self.session, columns);
@@ -119,7 +140,7 @@ impl Connection {
                 Box::pin(self.fetch(rows)).await?;
                 continue;
             }
-            if self.wire.is_full() && self.must_send(reply)? {
+            if self.wire.is_full() && self.must_send(reply).await? {
                 let budget = self.session.budget().clone();
                 let part = self.wire.flush_part(rows, &mut delivery, &budget);
                 Box::pin(self.session.await_client(part)).await?;

@@ -3,12 +3,12 @@
 //! It goes on lagging when it becomes a transaction, and must catch up before a statement that is strict. It moves on if
 //! its answers are still true, and is run again if not.
 //!
-//! Once its client has seen those answers, another run cannot replace them. If they have changed, a batch that only reads
-//! stays at its snapshot, since it must never fail. The session's later batches then catch up before their first replies.
+//! Another run cannot replace answers that its client has seen, so it also catches up before it sends any early. One that
+//! can do neither, as when it is too large to record, fails its strict statement.
 
 use weir_log::{Step, Stream};
 use weir_sql::{Effect, Statement};
-use weir_txn::statement::Outline;
+use weir_txn::statement::{Outline, Prepared};
 use weir_types::{Error, Position, Result, SqlState};
 
 use crate::Session;
@@ -31,16 +31,6 @@ fn last_change(stream: &Stream, mut position: Position) -> Position {
     position
 }
 
-/// What a statement asks of a batch that lags.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Need {
-    Nothing,
-    /// That it catches up if it can.
-    Freshness,
-    /// That it fails otherwise, since the statement chooses rows to lock.
-    Locks,
-}
-
 pub(crate) fn outdated_reads() -> Error {
     let message =
         "could not serialize access, since an earlier answer of this batch is out of date";
@@ -54,32 +44,49 @@ impl Session {
             || self.transaction.as_ref().is_some_and(|open| open.lags)
     }
 
-    pub(crate) fn need_of(&self, binding: &Outline) -> Need {
-        use Statement::{Begin, CopyOut, Ddl, Declare, Perform, Query, StartTransaction};
-        let needs_freshness = match binding.statement {
-            _ if binding.is_locking() || binding.effects.locks_rows => return Need::Locks,
-            Query { .. } | CopyOut { .. } => binding.reads_data && self.is_strict(binding),
-            _ if !self.are_tables_strict() => false,
-            // After these it could no longer be run again.
-            Begin(_) | StartTransaction(_) | Declare { .. } | Ddl(_) => true,
-            Perform { effect: Effect::SetValue, .. } => true,
-            _ => binding.statement.writes() || binding.needs.names_a_relation(),
-        };
-        if needs_freshness { Need::Freshness } else { Need::Nothing }
+    /// Whether it lags, and a read of a table would be strict.
+    pub fn lags_behind_tables(&self) -> bool {
+        self.lags() && self.are_tables_strict()
     }
 
-    /// Moves a batch that lags to a position with all that has been acknowledged. Fails with `40001` if it must be run
-    /// again for that.
-    pub(crate) async fn catch_up(&mut self, need: Need) -> Result<()> {
+    /// Likewise, or whether it could once it has begun with a read.
+    pub fn may_come_to_lag(&self) -> bool {
+        let is_between = self.batch.is_none() && self.transaction.is_none();
+        (self.lags() || is_between && !self.is_read_committed() && self.past().is_none())
+            && self.are_tables_strict()
+    }
+
+    /// Whether a batch that lags would have to catch up for `statement`.
+    pub fn may_need_freshness(&self, statement: &Prepared) -> bool {
+        let binding = statement.binding.lock();
+        !matches!(binding.statement, Statement::Query { .. }) || self.needs_freshness(&binding)
+    }
+
+    pub(crate) fn needs_freshness(&self, binding: &Outline) -> bool {
+        use Statement::{Begin, CopyOut, Ddl, Declare, Perform, Query, StartTransaction};
+        match binding.statement {
+            _ if binding.is_locking() || binding.effects.locks_rows => true,
+            Query { .. } | CopyOut { .. } if binding.reads_data && self.is_strict(binding) => true,
+            _ if !self.are_tables_strict() => false,
+            // After these it may be too late to run it again.
+            _ if binding.effects.calls_locks => true,
+            Begin(_) | StartTransaction(_) | Declare { .. } | Ddl(_) => true,
+            Perform { effect: Effect::SetValue, .. } => true,
+            Query { .. } | CopyOut { .. } => false,
+            _ => binding.statement.writes() || binding.needs.names_a_relation(),
+        }
+    }
+
+    /// Moves a batch that lags to a position with all that has been acknowledged, and fails with `40001` if it must be run
+    /// again for that. If none is open, sees that the next does not lag.
+    pub async fn stop_lagging(&mut self) -> Result<()> {
+        if !self.lags() {
+            return self.await_proof().await;
+        }
+        self.start_clock();
         let guard = self.guard.clone();
         if !guard.run(self.move_batch_on()).await? {
-            if self.may_start_over() {
-                return Err(outdated_reads());
-            }
-            self.proves_before_replies |= self.locks.is_interactive;
-            if need == Need::Locks {
-                return Err(outdated_reads());
-            }
+            return Err(outdated_reads());
         }
         self.batch.iter_mut().for_each(|batch| batch.lags = false);
         self.transaction.iter_mut().for_each(|open| open.lags = false);

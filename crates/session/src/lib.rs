@@ -125,8 +125,6 @@ pub struct Session {
     /// Likewise the latest time.
     time_seen: i64,
     proofs: floor::Proofs,
-    /// Whether a batch has [lagged](lag) past its first replies, and then could not catch up.
-    proves_before_replies: bool,
     ahead: ReadsAhead,
     /// Reads that are not yet in the worker's counter, which every thread shares.
     uncounted_reads: u64,
@@ -190,7 +188,6 @@ impl Session {
             floor: Position::default(),
             time_seen: i64::MIN,
             proofs: Default::default(),
-            proves_before_replies: false,
             ahead: ReadsAhead::default(),
             uncounted_reads: 0,
             sampler: Sampler::default(),

@@ -34,7 +34,9 @@ pub(super) struct Locking {
     pub has_lost_in_queue: bool,
     /// Whether they have changed since its snapshot, which lacks what the last holder of one of its locks wrote.
     pub is_behind_its_locks: bool,
-    /// Whether it has drawn from a sequence while it held a lock that orders the values.
+    /// Whether it may hold a lock for which others take turns: an advisory one, or that of a row which is not its own.
+    pub is_in_turn: bool,
+    /// Whether it has drawn from a sequence meanwhile.
     pub has_drawn_in_turn: bool,
     /// See [`Session::note_unseen`].
     pub is_unseen: bool,
@@ -55,6 +57,7 @@ impl Locking {
             is_batch_final: false,
             has_lost_in_queue: false,
             is_behind_its_locks: false,
+            is_in_turn: false,
             has_drawn_in_turn: false,
             is_unseen: false,
         }
@@ -70,6 +73,7 @@ impl Locking {
         }
         (self.is_batch_locking, self.is_interactive, self.is_batch_final) = Default::default();
         (self.is_behind_its_locks, self.has_drawn_in_turn, self.is_unseen) = Default::default();
+        self.is_in_turn = false;
     }
 }
 

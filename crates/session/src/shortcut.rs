@@ -7,7 +7,6 @@ use weir_txn::statement::{LastBinding, Outline, Prepared};
 use weir_types::Result;
 
 use crate::Session;
-use crate::lag::Need;
 use crate::locks::Locking;
 
 /// Whether `binding` only reads rows, and so may be one of the first reads of a batch.
@@ -37,7 +36,7 @@ fn shows_locks(binding: &Outline) -> bool {
         // Their queries are bound only when they run.
         Statement::Declare { .. } | Statement::Fetch { .. } | Statement::Explain(..) => true,
         // `statement_timestamp()` is read like a setting.
-        _ => binding.effects.any() || binding.reads_settings(),
+        _ => binding.effects.depends_on_its_turn() || binding.reads_settings(),
     }
 }
 
@@ -58,9 +57,8 @@ impl Session {
         {
             binding = self.rebind(next, &catalog).await.map_or(binding, LastBinding::Whole);
         }
-        let need = self.need_of(&binding);
-        if need != Need::Nothing && self.lags() {
-            self.catch_up(need).await?;
+        if self.lags() && self.needs_freshness(&binding) {
+            self.stop_lagging().await?;
         }
         if self.has_repeatable_work() && self.must_lock_before(&binding) {
             self.lock_batch(&binding).await?;
@@ -70,11 +68,10 @@ impl Session {
 
     /// Notes that a statement with these `effects` is about to run.
     pub(crate) fn note_draws(&mut self, effects: Effects) {
-        let Locking { locker, before_batch, has_drawn_in_turn, .. } = &mut self.locks;
-        *has_drawn_in_turn |= effects.draws
-            && (effects.stamps_under_lock
-                || locker.is_in_transaction()
-                || locker.has_more_than(before_batch));
+        let Locking { is_in_turn, has_drawn_in_turn, .. } = &mut self.locks;
+        *has_drawn_in_turn |=
+            effects.draws && (*is_in_turn || effects.stamps_under_lock || effects.calls_locks);
+        *is_in_turn |= effects.holds_old_rows || effects.calls_locks;
     }
 
     fn must_lock_before(&self, next: &Outline) -> bool {

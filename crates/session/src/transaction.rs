@@ -144,7 +144,8 @@ impl Session {
             true => self.undo(),
             false => self.roll_back(),
         }
-        let replays = has_seen && !std::mem::take(&mut self.locks.has_drawn_in_turn);
+        let replays = !std::mem::take(&mut self.locks.has_drawn_in_turn) && has_seen;
+        self.locks.is_in_turn = false;
         self.last_values.rewind(recording, replays);
         match has_missed_floor {
             true => self.locks.locker.rewind_holding(&self.locks.before_batch),

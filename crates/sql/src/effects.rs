@@ -28,6 +28,8 @@ pub struct Effects {
     pub unlocks: bool,
     /// It locks rows by `FOR UPDATE` or the like.
     pub locks_rows: bool,
+    /// It locks rows that were there before it, by such a clause or by changing them.
+    pub holds_old_rows: bool,
     /// It reads a system table, which may list locks.
     pub reads_system_table: bool,
 }
@@ -39,7 +41,7 @@ impl Effects {
             Statement::Chain { steps, .. } => &steps[..],
             other => std::slice::from_ref(other),
         };
-        let mut search = Search { catalog, found: Effects::default(), has_locked_row: false };
+        let mut search = Search { catalog, found: Effects::default() };
         steps.iter().for_each(|step| search.step(step));
         // The action of a foreign key may set a default, which is in none of its expressions.
         search.found.draws |=
@@ -47,14 +49,13 @@ impl Effects {
         search.found
     }
 
-    /// Whether it has any.
-    pub fn any(self) -> bool {
-        self != Effects::default()
-    }
-
-    /// Whether it takes a value that tells when it ran.
-    pub fn stamps(self) -> bool {
-        self.draws || self.reads_clock
+    /// Whether it matters that it runs only once earlier statements have their locks.
+    pub fn depends_on_its_turn(self) -> bool {
+        self.draws
+            || self.reads_clock
+            || self.calls_locks
+            || self.locks_rows
+            || self.reads_system_table
     }
 
     /// Whether a second run would leave a trace, even if the first is rolled back.
@@ -67,7 +68,6 @@ impl Effects {
 struct Search<'a> {
     catalog: &'a Catalog,
     found: Effects,
-    has_locked_row: bool,
 }
 
 impl Search<'_> {
@@ -78,14 +78,14 @@ impl Search<'_> {
             }
             Statement::LockRows(LockingQuery { query, .. }) => {
                 self.plan(&query.plan);
-                (self.found.locks_rows, self.has_locked_row) = (true, true);
+                (self.found.locks_rows, self.found.holds_old_rows) = (true, true);
             }
             Statement::Insert(Insert { source, on_conflict, returning, .. }) => {
                 self.plan(source);
                 if let Some(clause) = on_conflict
                     && let ConflictAction::Update { row, filter } = &clause.action
                 {
-                    self.has_locked_row = true;
+                    self.found.holds_old_rows = true;
                     row.iter().chain(filter).for_each(|expr| self.expr(expr));
                 }
                 returning.iter().flat_map(|it| &it.exprs).for_each(|expr| self.expr(expr));
@@ -93,7 +93,7 @@ impl Search<'_> {
             Statement::Update(Update { source, returning, .. })
             | Statement::Delete(Delete { source, returning, .. }) => {
                 self.plan(source);
-                self.has_locked_row = true;
+                self.found.holds_old_rows = true;
                 returning.iter().flat_map(|it| &it.exprs).for_each(|expr| self.expr(expr));
             }
             Statement::CopyIn(CopyIn { row, .. }) => row.iter().for_each(|expr| self.expr(expr)),
@@ -130,7 +130,7 @@ impl Search<'_> {
             let found = &mut self.found;
             found.draws |= draws;
             found.reads_clock |= reads_clock;
-            found.stamps_under_lock |= self.has_locked_row && (draws || reads_clock);
+            found.stamps_under_lock |= found.holds_old_rows && (draws || reads_clock);
             found.calls_locks |= name.contains("advisory");
             found.unlocks |= name.starts_with("pg_advisory_unlock");
         });

@@ -226,7 +226,7 @@ impl Connection {
                 delivery.leave_room();
                 self.fetch(&mut rows).await?;
             }
-            if self.wire.is_full() && self.must_send(reply)? {
+            if self.wire.is_full() && self.must_send(reply).await? {
                 self.wire.flush_part(&mut rows, &mut delivery, self.session.budget()).await?;
             }
         }

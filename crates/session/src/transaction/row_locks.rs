@@ -26,7 +26,6 @@ use weir_types::{HashSet, Position, Result, SqlState};
 
 use super::isolation::is_by_key;
 use super::{depends_on_rows, expired};
-use crate::lag::Need;
 use crate::locks::unlocks_before_its_rows;
 use crate::view_reads::ViewReads;
 use crate::{Input, Session};
@@ -348,8 +347,8 @@ impl Session {
     /// moment lasts `until` a time that the first call sets. Fails, and stays open, if they have changed already.
     pub async fn lock_before_reply(&mut self, until: &mut Option<Instant>) -> Result<()> {
         self.start_clock();
-        if self.proves_before_replies && self.lags() && self.are_tables_strict() {
-            self.catch_up(Need::Freshness).await?;
+        if self.lags_behind_tables() {
+            self.stop_lagging().await?;
         }
         self.lock_relations_read()?;
         self.lock_for_moment(until).await?;

@@ -101,16 +101,29 @@ fn a_read_of_a_table_has_every_earlier_write_whatever_follows_the_view_before_it
 }
 
 #[test]
-fn a_connection_that_fetches_a_view_before_it_reads_a_table_lags_at_most_once() {
-    let (mut bank, mut misses) = (Bank::open(), 0);
-    for _ in 0..5 {
+fn a_batch_catches_up_before_it_sends_replies_or_leaves_a_portal_open() {
+    let mut bank = Bank::open();
+    let limited = [parse("", SUMMARY), bind("open", "", &[], 0), execute("open", 1)].concat();
+    let long = run("SELECT repeat('x', 1000) FROM generate_series(1, 20000)");
+    let starts = [[run(SUMMARY), flush()].concat(), limited, [run(SUMMARY), long].concat()];
+    for (nth, start) in starts.iter().cycle().take(6).enumerate() {
         let read = bank.vote();
-        bank.client.step(run(SUMMARY));
-        let reply = bank.client.exchange(&pipeline(&[&read]), 1);
-        assert!(!reply.contains("ERROR"), "{reply}");
-        misses += u32::from(!reply.contains("(found)"));
+        let reply = bank.client.exchange(&[start.clone(), run(&read), sync()], 1);
+        assert!(reply.ends_with("(found); SELECT 1; ready I"), "{nth}");
+        assert!(reply.contains(&format!("(1, {}, ", bank.votes)), "{nth}");
     }
-    assert!(misses <= 1, "{misses}");
+}
+
+#[test]
+fn a_batch_is_run_again_with_the_ids_of_its_own_new_rows() {
+    let mut bank = Bank::open();
+    let insert = || run("INSERT INTO events (who) VALUES ('client') RETURNING id");
+    assert!(
+        bank.client.step(insert()).contains("(1)") && bank.client.step(insert()).contains("(2)")
+    );
+    bank.rival.must(DEPOSIT);
+    let reply = bank.client.exchange(&pipeline(&[BALANCE, DEPOSIT]), 1);
+    assert!(reply.ends_with("(1); SELECT 1; 1; 2; UPDATE 1; ready I"), "{reply}");
 }
 
 #[test]

@@ -92,14 +92,6 @@ impl Judge<'_> {
         events.enumerate().filter(|(_, event)| is_own(event)).map(|(place, _)| place).collect()
     }
 
-    /// Whether it may have had to stay at the old snapshot of a view's answer that its client had fetched.
-    fn may_lag(&self, record: &Record) -> bool {
-        let first = record.transaction.statements[0].role;
-        self.is_weir
-            && (self.level, record.way) == (Level::Serializable, Way::Flushes)
-            && matches!(first, Role::Read { is_of_view: true, .. })
-    }
-
     fn check_outcome(&self, record: &Record) -> Result<(), &'static str> {
         let statements = &record.transaction.statements;
         let expected =
@@ -160,10 +152,7 @@ impl Judge<'_> {
             let asked = sent[if is_serializable { 0 } else { nth }];
             let earlier = self.appenders(account).filter(|it| it.ended < asked);
             let has_all = earlier.flat_map(|it| self.places(it)).all(|place| place < count);
-            rule(
-                is_of_view || has_all || self.may_lag(record),
-                "a read of a table lacks an acknowledged write",
-            )?;
+            rule(is_of_view || has_all, "a read of a table lacks an acknowledged write")?;
 
             let of_others = count - usize::from(is_own && has_appended && count > 0);
             if is_own && (has_locked || has_appended) && has_committed && !is_of_view {
