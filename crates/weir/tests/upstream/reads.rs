@@ -83,9 +83,10 @@ fn a_read_that_arrives_while_an_earlier_statement_runs_has_a_barrier_of_its_own(
     let endless = "SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 100000) b WHERE a + b < 0";
     reader.send(&[read.clone(), run(endless), sync()]);
     assert!(reader.receive(1).contains("(0)"));
-    pair.there("UPDATE counter SET n = 1");
-    reader.send(&[read]);
     pair.here("SELECT pg_sleep(1.5)");
+    // The upstream does not even flush such a commit, so only a barrier brings it soon.
+    pair.there("SET synchronous_commit = off; UPDATE counter SET n = 1");
+    reader.send(&[read]);
     Client::open(pair.cluster.workers[0].sql()).send(&[reader.cancel_request()]);
     assert!(reader.receive(1).contains("ERROR 57014"));
     assert_eq!(reader.receive(1), "1; 2; (1); SELECT 1; ready I");
