@@ -93,6 +93,7 @@ impl<V> HeldLocks<V> {
             }
             Release::Brief => taken = self.take_for(Purpose::is_brief),
             Release::Committed => taken = self.take_for(|purpose| purpose != Purpose::Session),
+            Release::Session => taken = self.take_for(|purpose| purpose == Purpose::Session),
             Release::All => taken = std::mem::take(self),
         }
         taken

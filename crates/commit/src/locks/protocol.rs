@@ -179,6 +179,8 @@ pub enum Release {
     Committed,
     /// All, and any request.
     All,
+    /// Its session's. It needs format 5.
+    Session,
 }
 
 impl Release {

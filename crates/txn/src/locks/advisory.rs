@@ -12,11 +12,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use async_trait::async_trait;
 use weir_exec::Locks;
 use weir_expr::LockFunction;
+use weir_format::Version;
 use weir_log::locks::{
     Acquire, AdvisoryKey, Lock, OnConflict, Outcome, Purpose, Release, Resource,
 };
-use weir_plan::{KeyLock, LockStrength, NamespaceId};
-use weir_types::{HashMap, Notice, Position, Result, SqlState, Value};
+use weir_plan::{KeyLock, LockStrength, NamespaceId, SharedMap};
+use weir_types::{Notice, Position, Result, SqlState, Value};
 
 use super::rows::too_many_locks;
 use super::{Locker, State, Withdrawal};
@@ -25,7 +26,7 @@ use crate::interrupt::Guard;
 
 /// How often a session held each of its locks at some point.
 #[derive(Clone, Default)]
-pub struct SessionLocks(HashMap<Lock, u64>);
+pub struct SessionLocks(SharedMap<Lock, u64>);
 
 impl SessionLocks {
     /// Whether there are none.
@@ -156,6 +157,13 @@ impl StatementLocks {
     }
 }
 
+impl State {
+    fn note_session_locks(&self) {
+        let has_any = !self.of_session.is_empty();
+        self.identity.iter().for_each(|it| it.flags.has_session_locks.store(has_any, Relaxed));
+    }
+}
+
 impl Locker {
     fn set_count(&self, state: &mut State, lock: Lock, count: u64) {
         if count > 0 {
@@ -163,8 +171,7 @@ impl Locker {
         } else if state.of_session.remove(&lock).is_some() {
             self.send_release(state, Release::Lock(lock));
         }
-        let has_any = !state.of_session.is_empty();
-        state.identity.iter().for_each(|it| it.flags.has_session_locks.store(has_any, Relaxed));
+        state.note_session_locks();
     }
 
     /// Says whether the session had `lock`.
@@ -190,8 +197,8 @@ impl Locker {
     fn unlock_all(&self) {
         let state = &mut *self.0.state.lock();
         state.unlocked_earlier.clear();
-        state.of_session.values_mut().for_each(|count| *count = 0);
-        state.unlocked.extend(state.of_session.keys());
+        state.of_session = state.of_session.keys().map(|&lock| (lock, 0)).collect();
+        state.unlocked.append(&mut state.of_session.keys().copied().collect());
     }
 
     /// Whether it may still hold a lock that has been unlocked.
@@ -215,7 +222,18 @@ impl Locker {
 
     pub(super) fn yield_unlocked(&self) {
         let state = &mut *self.0.state.lock();
-        for lock in std::mem::take(&mut state.yieldable) {
+        let yieldable = std::mem::take(&mut state.yieldable);
+        if yieldable.len() > 1
+            && self.0.stream.head().state.format >= Version(5)
+            && state.of_session.keys().eq(&yieldable)
+            && state.of_session.values().all(|&count| count == 0)
+        {
+            state.of_session.clear();
+            state.yielded.extend(yieldable);
+            self.send_release(state, Release::Session);
+            return state.note_session_locks();
+        }
+        for lock in yieldable {
             if state.of_session.get(&lock) == Some(&0) {
                 self.set_count(state, lock, 0);
                 state.yielded.push(lock);
@@ -230,7 +248,8 @@ impl Locker {
 
     /// Whether the session has a lock that is not among `saved`.
     pub fn has_more_than(&self, saved: &SessionLocks) -> bool {
-        self.0.state.lock().of_session.keys().any(|lock| !saved.has(lock))
+        let own = &self.0.state.lock().of_session;
+        own.len() > saved.0.len() || !own.ptr_eq(&saved.0) && own.keys().any(|it| !saved.has(it))
     }
 
     /// The session's locks, for a statement that may have to be run again.
@@ -254,11 +273,12 @@ impl Locker {
         let state = &mut *self.0.state.lock();
         state.unlocked_earlier.clone_from(saved);
         state.yieldable.retain(|lock| saved.get(lock) == Some(&0));
-        for (lock, count) in &mut state.of_session {
+        let rewound = state.of_session.keys().map(|lock| {
             let earlier = state.unlocked_earlier.remove(lock);
             state.yieldable.extend(earlier.is_none().then_some(lock));
-            *count = earlier.unwrap_or(0);
-        }
+            (*lock, earlier.unwrap_or(0))
+        });
+        state.of_session = rewound.collect();
     }
 
     /// The warnings of its calls so far.
@@ -268,7 +288,12 @@ impl Locker {
 
     /// Releases all but the session's locks, when nothing is left that could be run again.
     pub fn end_batch(&self) {
-        self.0.state.lock().unlocked_earlier.clear();
+        // Clearing one that is empty would allocate.
+        let mut state = self.0.state.lock();
+        if !state.unlocked_earlier.is_empty() {
+            state.unlocked_earlier.clear();
+        }
+        drop(state);
         self.release_unlocked();
         self.end_transaction();
     }

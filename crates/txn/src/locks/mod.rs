@@ -21,7 +21,7 @@ use weir_log::locks::{
     Acquire, Grant, Lock, LockStatus, OnConflict, Outcome, Purpose, Release, Request, Resource,
 };
 use weir_log::{OnLoss, Refusal, Stream};
-use weir_plan::{LockStrength, Read};
+use weir_plan::{LockStrength, Read, SharedMap};
 use weir_types::{Error, HashMap, Notice, Position, Result, SqlState, TableId};
 
 use crate::Gateway;
@@ -59,14 +59,15 @@ struct State {
     /// The transaction's locks that the last run of a write has taken, or found held, while it ran.
     of_run: Option<BTreeSet<Lock>>,
     /// The session's, each with how often it has been taken. At zero it is unlocked, but the leader is yet to be told.
-    of_session: HashMap<Lock, u64>,
+    /// Each statement takes a copy.
+    of_session: SharedMap<Lock, u64>,
     /// Those that have been at zero.
     unlocked: BTreeSet<Lock>,
     /// Those of them that are to be released before it waits for any lock, and those that have been.
     yieldable: BTreeSet<Lock>,
     yielded: Vec<Lock>,
     /// How often each of the session's was given up by a run that is being repeated.
-    unlocked_earlier: HashMap<Lock, u64>,
+    unlocked_earlier: SharedMap<Lock, u64>,
     notices: Vec<Notice>,
     /// Whether it has released any since it last [flushed](Locker::flush).
     has_released: bool,
@@ -395,12 +396,15 @@ fn deadlock(pids: &[i32]) -> Error {
         .with_detail(Vec::from_iter(lines).join("\n"))
 }
 
-/// All the cluster's row locks and advisory locks, held and awaited.
+/// All the cluster's row locks and advisory locks, held and awaited, by their owners.
 pub async fn list(gateway: &Gateway) -> Result<Vec<LockStatus>> {
     // The leader makes a whole list for each request, and counts none against its memory.
     let _turn = gateway.listing().lock().await;
     match Locker::new(gateway.stream()).ask(Request::List, None, &Guard::default()).await? {
-        Outcome::Listed(locks) => Ok(locks),
+        Outcome::Listed(mut locks) => {
+            locks.sort_unstable();
+            Ok(locks)
+        }
         other => unreachable!("{other:?} is no list of locks"),
     }
 }

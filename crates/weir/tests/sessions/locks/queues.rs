@@ -56,6 +56,18 @@ fn only_the_head_of_a_queue_for_a_table_is_in_the_log() {
 }
 
 #[test]
+fn a_session_gives_up_thousands_of_locks_at_once_and_keeps_those_of_its_transaction() {
+    Sessions::on(&cluster(), READ_COMMITTED).play(
+        "a: SELECT count(pg_advisory_lock(g)) FROM generate_series(1, 2000) g
+         a: BEGIN; SELECT pg_advisory_xact_lock(1)
+         b: SELECT pg_advisory_lock(2000)  => waits
+         a: SELECT pg_advisory_unlock_all()
+         b: => ()
+         c: SELECT count(*), min(objid::int) FROM pg_locks WHERE locktype = 'advisory'  => (2, 1)",
+    );
+}
+
+#[test]
 fn one_of_a_crowd_that_has_written_a_table_gets_to_lock_it() {
     let cluster = cluster();
     let mut clients = connect(&cluster, 60);
