@@ -4,6 +4,9 @@
 //! under steady traffic would never commit. So one that keeps losing takes [read locks](Purpose::Read). The same
 //! goes for a migration and a load, which also lock the catalog, from their first loss on.
 //!
+//! Read locks are shared. So a loser that writes what it reads first waits for its [turn](Purpose::Turn), or all the losers
+//! would run again after each commit, and all but one in vain.
+//!
 //! No client may use that to stop others. The locks have a term, and it is short unless the role could write those
 //! tables itself. A statement that is too slow for the term that it may have fails in the end.
 
@@ -12,6 +15,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 use weir_cluster::{CommitRequest, LockHolder};
+use weir_format::Version;
 use weir_log::locks::{Lock, Purpose, Resource};
 use weir_log::{Refusal, Stream};
 use weir_plan::{Catalog, LockStrength, ObjectId, Privilege, Read, RoleId};
@@ -36,6 +40,8 @@ pub const MAX_IDLE: Duration = Duration::from_secs(1);
 /// the leader may know a large or an old write only by its table.
 const MAX_READ_LOCKS: usize = 16 << 10;
 const LOSSES_BY_KEY: u32 = 2;
+/// With more keys than this, its turn is for their tables.
+const MAX_TURN_KEYS: usize = 16;
 /// An autocommit write that has found so many rows locked, one after another, takes row locks like a transaction.
 const MAX_WAITS: u32 = 3;
 /// A write that takes this long can be outrun each time that it is tried.
@@ -79,6 +85,8 @@ struct Record {
     short_until: Option<Instant>,
     /// See [`MAX_FUTILE`].
     futile: u32,
+    /// What it has last taken a turn for.
+    turn: BTreeSet<Resource>,
 }
 
 impl Contention {
@@ -173,6 +181,10 @@ impl Contention {
         let declares = commit_request.base().is_some();
         let reads =
             self.is_due(&commit_request, (run, retry)).then(|| commit_request.reads.clone());
+        let mut written = BTreeSet::new();
+        written.extend(
+            commit_request.changes.iter().take_while(|_| reads.is_some()).map(|it| it.table),
+        );
         let sent = Instant::now();
         let verdict = submit(commit_request).await;
         let at = match &verdict {
@@ -196,11 +208,17 @@ impl Contention {
         if let Some(reads) = reads.filter(|reads| !reads.is_empty() || !declares) {
             if retry == Retry::Clients {
                 self.note_keys(&reads, &stream.head().state.catalog);
+            } else {
+                let mut contested =
+                    self.contested((&reads, &written), &stream.head().state.catalog);
+                contested.extend(declares.then_some(Resource::Catalog));
+                let turn = self.take_turn(contested, 2 * run + SHORT_TERM, (stream, guard));
+                Box::pin(turn).await.map_err(Refusal::Rejected)?;
             }
             let locked = self.lock_reads((&reads, declares), run, (stream, guard));
             Box::pin(locked).await.map_err(Refusal::Rejected)?;
         } else if is_overtaken || self.record.has_catalog_lock {
-            let locked = self.lock_catalog((run, sent.elapsed()), (stream, guard));
+            let locked = self.lock_catalog((run, sent.elapsed()), retry, (stream, guard));
             Box::pin(locked).await.map_err(Refusal::Rejected)?;
         }
         if retry == Retry::Clients {
@@ -258,15 +276,65 @@ impl Contention {
     async fn lock_catalog(
         &mut self,
         (run, waited): (Duration, Duration),
+        retry: Retry,
         (stream, guard): (&Stream, &Guard),
     ) -> Result<()> {
         self.record.has_catalog_lock = true;
         let lock = read_lock(Resource::Catalog, LockStrength::Share);
         let term = 2 * (run + waited.min(SHORT_TERM)) + SHORT_TERM;
+        if retry == Retry::Ours {
+            self.take_turn([Resource::Catalog].into(), term, (stream, guard)).await?;
+        }
         self.locker(stream)
             .take_brief((vec![lock], term), Default::default(), guard)
             .await
             .map(drop)
+    }
+
+    /// What a loser with these `reads` is to take a turn for: those in the tables that it has `written`. If it goes on losing
+    /// in spite of its read locks, its rivals write other tables, and it takes all that its role may write.
+    fn contested(
+        &self,
+        (reads, written): (&[Read], &BTreeSet<TableId>),
+        catalog: &Catalog,
+    ) -> BTreeSet<Resource> {
+        let keeps_losing = self.record.read_locks.is_some_and(|(times, _)| times >= LOSSES_BY_KEY);
+        let [locks, _] = self.read_locks(reads, reads.len() <= MAX_READ_LOCKS, catalog);
+        let is_contested = |lock: &&Lock| match lock.resource {
+            Resource::Rows(table, _) if lock.strength == LockStrength::Share => {
+                written.contains(&table) || keeps_losing && self.may_write(table, catalog)
+            }
+            _ => false,
+        };
+        let all = BTreeSet::from_iter(locks.iter().filter(is_contested).map(|it| it.resource));
+        let is_whole = |table: &Resource| all.len() > MAX_TURN_KEYS || all.contains(table);
+        all.iter().map(|&it| it.parent().filter(is_whole).unwrap_or(it)).collect()
+    }
+
+    /// Waits until the older losers that contest any of these `resources` have committed, and the head of `stream` has that.
+    async fn take_turn(
+        &mut self,
+        resources: BTreeSet<Resource>,
+        term: Duration,
+        (stream, guard): (&Stream, &Guard),
+    ) -> Result<()> {
+        if stream.head().state.format < Version(5) {
+            return Ok(());
+        }
+        let turn =
+            |&resource| Lock { resource, strength: LockStrength::Update, purpose: Purpose::Turn };
+        let last = std::mem::replace(&mut self.record.turn, resources.clone());
+        let locker = self.locker(stream);
+        // It must hold no turn while it waits for another.
+        if last != resources {
+            last.iter().map(turn).for_each(|lock| locker.release_one_brief(lock));
+        }
+        if !resources.is_empty() {
+            let locks = resources.iter().map(turn).collect();
+            locker.take_brief((locks, term), Default::default(), guard).await?;
+            let _ = timeout(PROOF_PATIENCE, stream.wait_for(locker.floor())).await;
+        }
+        Ok(())
     }
 
     /// Locks `reads`, and the catalog if it `declares`, for another run like one that took `run`. Returns when the

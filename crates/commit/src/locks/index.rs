@@ -7,7 +7,7 @@ use weir_cluster::LockOwner;
 use weir_types::Position;
 
 use super::groups::{Group, Groups, Member, Place};
-use super::{Held, Lock, LockStatus, Resource};
+use super::{Held, Lock, LockStatus, Purpose};
 
 #[derive(Default)]
 pub(super) struct LockIndex {
@@ -134,10 +134,14 @@ impl LockIndex {
         })
     }
 
-    /// Whether `owner` has a lock on `resource` that is not brief.
-    pub fn has_lasting(&self, owner: LockOwner, resource: Resource) -> bool {
-        let mut groups = self.holders.at(Place::at(resource));
-        groups.any(|it| !it.lock.purpose.is_brief() && self.holders.get(it, owner).is_some())
+    /// Whether `owner` has a lock for which those in the queue for `wanted` may be waiting.
+    pub fn is_upgrading(&self, owner: LockOwner, wanted: Lock) -> bool {
+        let counts = |purpose: Purpose| match wanted.purpose {
+            Purpose::Turn => purpose == Purpose::Turn,
+            _ => !purpose.is_brief(),
+        };
+        let mut groups = self.holders.at(Place::at(wanted.resource));
+        groups.any(|it| counts(it.lock.purpose) && self.holders.get(it, owner).is_some())
     }
 
     pub fn blocker(&self, waiter: &Waiter) -> Option<Blocker> {
@@ -183,7 +187,9 @@ impl LockIndex {
         };
         let held = self.holders.summary().into_iter().map(|(it, owner, _)| status(it, owner, true));
         let awaited = self.queues.summary().into_iter();
-        held.chain(awaited.map(|(it, _, waiter)| status(it, waiter.owner, false))).collect()
+        let all = held.chain(awaited.map(|(it, _, waiter)| status(it, waiter.owner, false)));
+        // A turn keeps no client from anything.
+        all.filter(|it| it.lock.purpose != Purpose::Turn).collect()
     }
 }
 

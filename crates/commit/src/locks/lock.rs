@@ -65,15 +65,19 @@ pub enum Purpose {
     /// defers only their commits. It yields to older read locks, and to all while its holder waits for another
     /// lock, so it is never part of a deadlock.
     Read,
+    /// For the next run of such a statement, if it also writes what it reads. It excludes only other turns, so that those who would
+    /// defeat each other run one at a time, oldest first. It ends when its holder must wait for another lock. It needs format 5.
+    Turn,
 }
 
 impl Purpose {
     /// All of them, in order.
-    pub const ALL: [Purpose; 4] = [Self::Transaction, Self::Session, Self::Write, Self::Read];
+    pub const ALL: [Purpose; 5] =
+        [Self::Transaction, Self::Session, Self::Write, Self::Read, Self::Turn];
 
     /// Whether it only helps a statement through. Such a lock has a term, and no commit relies on it.
     pub fn is_brief(self) -> bool {
-        matches!(self, Purpose::Write | Purpose::Read)
+        matches!(self, Purpose::Write | Purpose::Read | Purpose::Turn)
     }
 }
 
@@ -101,5 +105,6 @@ impl Lock {
         other.strength >= self.strength.weakest_conflict()
             && !purposes.contains(&Purpose::Read)
             && purposes != [Purpose::Write; 2]
+            && (self.purpose == Purpose::Turn) == (other.purpose == Purpose::Turn)
     }
 }

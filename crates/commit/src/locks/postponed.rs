@@ -48,7 +48,8 @@ impl Needs {
         };
         let (mut noted, mut unreserved) = (BTreeSet::new(), BTreeSet::new());
         noted.extend(request.locks.iter().filter_map(Area::with_purpose).map(|(_, area)| area));
-        let excluding = request.locks.iter().filter(|it| it.purpose != Purpose::Read);
+        let excluding =
+            request.locks.iter().filter(|it| !matches!(it.purpose, Purpose::Read | Purpose::Turn));
         unreserved.extend(excluding.filter_map(Area::of));
         Needs { worker: worker.clone(), noted, unreserved: Some(unreserved) }
     }

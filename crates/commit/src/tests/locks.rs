@@ -145,6 +145,7 @@ impl Script {
         let purposes = [
             ("to-write", Purpose::Write),
             ("to-read", Purpose::Read),
+            ("for-a-turn", Purpose::Turn),
             ("for-session", Purpose::Session),
         ];
         let purpose = purposes.into_iter().find(|it| has(it.0)).map(|it| it.1);
@@ -301,7 +302,8 @@ fn failures_before_format_3() {
 
 #[test]
 fn transcripts() {
-    for name in ["1-queues", "2-deadlocks", "3-autocommit", "4-failures", "5-handovers"] {
+    for name in ["1-queues", "2-deadlocks", "3-autocommit", "4-failures", "5-handovers", "6-turns"]
+    {
         let mut script = Script { log: Log::new(1 << 20), clients: BTreeMap::new() };
         let (base, to) = (script.log.state.placement.version, weir_format::Version::NEWEST);
         // Only a new leader reads the notes of the later format, whose entries would clutter the other transcripts.

@@ -262,7 +262,12 @@ impl Locker {
         Ok(self.acquire(request, guard).await?.ok().and_then(|grant| grant.changed))
     }
 
-    /// Releases those.
+    /// Releases one of those.
+    pub fn release_one_brief(&self, lock: Lock) {
+        self.send_release(&mut self.0.state.lock(), Release::Lock(lock));
+    }
+
+    /// Releases them all.
     pub fn release_brief(&self) {
         let mut state = self.0.state.lock();
         if std::mem::take(&mut state.has_brief) {
@@ -291,7 +296,9 @@ impl Locker {
         let is_advisory =
             locks.first().is_some_and(|it| matches!(it.resource, Resource::Advisory(..)));
         let kind = if is_advisory { LockWait::Advisory } else { LockWait::TransactionId };
-        let (waits, mut outcome) = (on_conflict == OnConflict::Wait, None);
+        // To its client, a wait for a turn is only a retry.
+        let is_turn = locks.first().is_some_and(|it| it.purpose == Purpose::Turn);
+        let (waits, mut outcome) = (on_conflict == OnConflict::Wait && !is_turn, None);
         // The way to the leader and back is no wait for a lock, however short the limit on those.
         if waits && (guard.lock_timeout.is_some() || !self.0.state.lock().yieldable.is_empty()) {
             let trial = Acquire { on_conflict: OnConflict::Fail, ..request.clone() };

@@ -86,7 +86,7 @@ impl LockTable {
     fn newcomer(&self, owner: LockOwner, lock: Lock, overtakes: bool) -> Waiter {
         let manner = match overtakes {
             true => Manner::Overtaking,
-            false if self.index.has_lasting(owner, lock.resource) => Manner::Upgrading,
+            false if self.index.is_upgrading(owner, lock) => Manner::Upgrading,
             false => Manner::InTurn,
         };
         Waiter { owner, lock, spot: Spot { manner, ticket: self.tickets + 1 } }
@@ -132,6 +132,10 @@ impl LockTable {
         self.tickets = self.tickets.max(waiter.spot.ticket);
         self.index.enqueue(waiter);
         self.request_of(waiter.owner).spot = Some(waiter.spot);
+        if waiter.lock.purpose != Purpose::Turn {
+            let turns = self.owner(waiter.owner).held.take_for(|it| it == Purpose::Turn);
+            self.let_go(waiter.owner, turns, false);
+        }
         // Nobody is behind it, so others can wait only for its locks.
         if !self.owner(waiter.owner).held.is_empty() {
             self.chores.suspects.push(waiter.owner);

@@ -82,7 +82,7 @@ impl LockTable {
             let mut others = self.index.holders.members(group).filter(|it| Some(it.0) != writer);
             match group.lock.purpose {
                 Purpose::Transaction | Purpose::Session => others.next().map(|_| Obstacle::Held),
-                Purpose::Write => None,
+                Purpose::Write | Purpose::Turn => None,
                 // One that was sent before the lock was taken passes, so that a series of them cannot starve it.
                 Purpose::Read => others
                     .take(MAX_READERS)

@@ -68,6 +68,36 @@ fn a_session_gives_up_thousands_of_locks_at_once_and_keeps_those_of_its_transact
 }
 
 #[test]
+fn the_losers_of_a_conflict_run_again_one_at_a_time() {
+    let cluster = cluster();
+    Client::connect(cluster.workers[0].sql()).must(
+        "CREATE TABLE shares (team int, id int, n int, PRIMARY KEY (team, id));
+         INSERT INTO shares SELECT 1, g, 0 FROM generate_series(0, 199) g",
+    );
+    for statement in [
+        "CREATE TEMP TABLE scratch (id int PRIMARY KEY)",
+        "UPDATE shares SET n = (SELECT max(n) FROM shares) + 1 WHERE team = 1 AND id = $",
+        "UPDATE shares SET n = (SELECT max(n) FROM shares WHERE team = 1) + 1 WHERE team = 1 AND id = $",
+    ] {
+        let (mut clients, before) = (connect(&cluster, 200), commit_requests(&cluster));
+        cluster.voters[0].pause().unwrap();
+        for (id, client) in clients.iter_mut().enumerate() {
+            client.send(&[query(&statement.replace('$', &id.to_string()))]);
+        }
+        cluster.voters[0].resume().unwrap();
+        clients.iter_mut().for_each(|it| assert!(!it.receive(1).contains("ERROR")));
+        let each = (commit_requests(&cluster) - before) / clients.len();
+        println!("{each} commit requests for each {statement}");
+        assert!(each < 25);
+        // The temporary tables are dropped one at a time, and not during the next count.
+        clients.iter_mut().for_each(|it| it.must("DISCARD TEMP"));
+    }
+    let mut reader = Client::connect(cluster.workers[0].sql());
+    reader.must("SET weir.consistency = strict");
+    assert_eq!(outcome(&reader.ask("SELECT max(n) FROM shares")), "(400)");
+}
+
+#[test]
 fn one_of_a_crowd_that_has_written_a_table_gets_to_lock_it() {
     let cluster = cluster();
     let mut clients = connect(&cluster, 60);
