@@ -99,13 +99,18 @@ impl Session {
 
     /// Waits until the worker has room for it to run a statement.
     pub async fn start_running(&mut self, text: &str) -> Result<()> {
+        let has_locks = self.locks.locker.has_locks()
+            || self.relation_locks.is_explicit
+            || !self.relation_locks.strong().is_empty();
         let progress = match self.pinned_catalog() {
+            _ if has_locks => Progress::HasWritten,
             None => Progress::NotBegun,
             Some(_) if self.has_changed_anything() => Progress::HasWritten,
             Some(_) => Progress::HasRead,
         };
         let turn = self.worker.shares().running.start(running_bytes(text), (self.role(), progress));
-        self.running = Some(self.fresh_guard().run(turn).await?);
+        let running = self.fresh_guard().run(turn).await?;
+        self.running.insert(running).belongs_to(&self.guard.activity);
         Ok(())
     }
 

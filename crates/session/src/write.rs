@@ -185,13 +185,8 @@ impl Session {
             } else if let Verdict::Locked(locks, run) = verdict {
                 goes_alone = locks.is_empty();
                 if !goes_alone {
-                    let (stream, guard) = (self.worker.stream().clone(), self.guard.clone());
-                    Box::pin(self.wait_for_lock(contention.wait_for(
-                        locks,
-                        run,
-                        (&stream, &guard),
-                    )))
-                    .await?;
+                    let to_log = (self.worker.stream(), &self.guard);
+                    Box::pin(contention.wait_for(locks, run, to_log)).await?;
                 }
                 if contention.needs_row_locks() {
                     self.last_values.restore(saved);

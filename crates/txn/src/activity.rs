@@ -1,12 +1,14 @@
 //! What a session is doing, as others may see it. Noting it takes a lock that only a reader of `pg_stat_activity` shares.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use weir_plan::RoleId;
+
+use crate::running::ReservedPlace;
 
 /// As much of a statement, and of an application's name, as PostgreSQL shows.
 pub const QUERY_BYTES: usize = 1023;
@@ -21,6 +23,7 @@ struct Tracked {
     status: Status,
     /// The moment of `backend_start`. Later times count from it, which spares a look at the cluster's clock.
     opened: Option<Instant>,
+    reserved_place: Weak<ReservedPlace>,
 }
 
 /// A row of `pg_stat_activity`. Times are on the cluster's clock.
@@ -100,7 +103,8 @@ impl Activity {
     /// Makes it that of a session which begins at `status.backend_start`.
     pub(crate) fn open(&self, status: Status) {
         let status = Status { state_change: status.backend_start, ..status };
-        *self.0.lock() = Tracked { status, opened: Some(Instant::now()) };
+        *self.0.lock() =
+            Tracked { status, opened: Some(Instant::now()), reserved_place: Weak::new() };
     }
 
     pub(crate) fn inspect<T>(&self, look: impl FnOnce(&Status) -> T) -> T {
@@ -143,6 +147,15 @@ impl Activity {
     /// Notes its `application_name`.
     pub fn set_application(&self, name: &str) {
         keep_start(&mut self.0.lock().status.application, name, NAME_BYTES);
+    }
+
+    pub(crate) fn set_reserved_place(&self, place: Weak<ReservedPlace>) {
+        self.0.lock().reserved_place = place;
+    }
+
+    /// The running statement's, if it has one.
+    pub(crate) fn reserved_place(&self) -> Option<Arc<ReservedPlace>> {
+        self.0.lock().reserved_place.upgrade()
     }
 
     /// Shows the session as waiting for a lock, until the result is dropped.

@@ -13,12 +13,15 @@ use std::time::Duration;
 use futures::task::AtomicWaker;
 use pin_project_lite::pin_project;
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 use weir_cluster::{Command, CommitRequest};
 use weir_net::Client;
 use weir_types::{Error, Result, SqlState, blocking, fuel};
 
 use crate::activity::Activity;
+
+/// A statement keeps its place in the reserve through so short a wait for a lock.
+const SHORT_WAIT: Duration = Duration::from_millis(100);
 
 /// Cancels a session's statement from outside. Clones share their state.
 #[derive(Clone, Default)]
@@ -194,10 +197,29 @@ impl Guard {
         since: Instant,
         wait: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let Some(limit) = self.lock_timeout else { return self.run(wait).await };
-        tokio::time::timeout_at(since + limit, self.run(wait)).await.unwrap_or_else(|_| {
-            Err(Error::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"))
-        })
+        tokio::select! {
+            biased;
+            outcome = self.run(wait) => outcome,
+            error = Box::pin(self.until_wait_fails(since)) => Err(error),
+        }
+    }
+
+    async fn until_wait_fails(&self, since: Instant) -> Error {
+        let deadline = self.lock_timeout.map(|limit| since + limit);
+        let long = Instant::now() + SHORT_WAIT;
+        if deadline.is_none_or(|it| long < it)
+            && let Some(place) = self.activity.reserved_place()
+        {
+            sleep_until(long).await;
+            if let Err(error) = place.leave_to_wait() {
+                return error;
+            }
+        }
+        match deadline {
+            Some(deadline) => sleep_until(deadline).await,
+            None => std::future::pending().await,
+        }
+        Error::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
     }
 
     /// Does `work`, which cannot pause, [on the blocking pool](blocking). It is [ended](fuel::until) if the statement should stop.

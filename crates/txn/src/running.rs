@@ -7,6 +7,9 @@
 //! One that waits also takes a place in a small reserve, if that comes first. Each [`Party`] has only a part
 //! of it, so a role cannot stop the others, nor can statements stop a transaction that they are waiting for.
 //! While the process is past its limit, only that reserve is left.
+//!
+//! A statement stays counted while it waits for a lock. But the lock's holder may be of its own party, so if it holds locks
+//! itself, it [leaves the reserve](ReservedPlace::leave_to_wait).
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -19,6 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use weir_plan::RoleId;
 use weir_types::{Memory, Result};
 
+use crate::activity::Activity;
 use crate::grant::crowded;
 
 /// How long a statement waits to start, and how often the first in line looks for room.
@@ -39,11 +43,11 @@ pub(crate) type Party = (RoleId, Progress);
 /// How far a session's transaction has come. The further, the more others may be waiting for it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Progress {
-    /// It has no snapshot.
+    /// It has no snapshot and no lock.
     NotBegun,
     /// It has only read.
     HasRead,
-    /// It holds writes.
+    /// It holds writes, or locks that it has asked for.
     HasWritten,
 }
 
@@ -70,7 +74,26 @@ pub struct RunningStatements {
 pub struct RunningStatement {
     all: Arc<RunningStatements>,
     bytes: usize,
-    _reserved: Option<[OwnedSemaphorePermit; 2]>,
+    reserved: Option<Arc<ReservedPlace>>,
+}
+
+/// A statement's place in the reserve.
+pub struct ReservedPlace {
+    pool: Memory,
+    progress: Progress,
+    permits: Mutex<Option<[OwnedSemaphorePermit; 2]>>,
+}
+
+impl ReservedPlace {
+    /// To be called when its statement has waited a while for a lock. Another takes its place, and may come to wait too.
+    /// So once the process is past its limit, the statement fails with `57P03` instead.
+    pub(crate) fn leave_to_wait(&self) -> Result<()> {
+        if self.progress == Progress::NotBegun {
+            return Ok(());
+        }
+        let had_place = self.permits.lock().take().is_some();
+        if had_place && self.pool.is_overdrawn() { Err(crowded()) } else { Ok(()) }
+    }
 }
 
 impl RunningStatements {
@@ -124,7 +147,7 @@ impl RunningStatements {
         let _ = timeout(LATE_COMMIT_SPACING, next_entry).await;
     }
 
-    async fn enter_reserve(&self, bytes: usize, party: Party) -> [OwnedSemaphorePermit; 2] {
+    async fn enter_reserve(&self, bytes: usize, party: Party) -> ReservedPlace {
         let part_kib = (self.assured / RESERVE_SHARE / PARTIES) >> 10;
         let part = {
             let mut parts = self.parts.lock();
@@ -138,16 +161,14 @@ impl RunningStatements {
         let kib = (bytes >> 10).min(part_kib) as u32;
         let of_part = part.acquire_many_owned(kib).await;
         let of_all = self.reserve.clone().acquire_many_owned(kib).await;
-        [of_part, of_all].map(|place| place.expect("the semaphores are never closed"))
+        let permits =
+            [of_part, of_all].map(|place| place.expect("the semaphores are never closed"));
+        ReservedPlace { pool: self.pool.clone(), progress: party.1, permits: Some(permits).into() }
     }
 
-    fn count(
-        self: &Arc<Self>,
-        bytes: usize,
-        reserved: Option<[OwnedSemaphorePermit; 2]>,
-    ) -> RunningStatement {
+    fn count(self: &Arc<Self>, bytes: usize, reserved: Option<ReservedPlace>) -> RunningStatement {
         self.bytes.fetch_add(bytes, Relaxed);
-        RunningStatement { all: self.clone(), bytes, _reserved: reserved }
+        RunningStatement { all: self.clone(), bytes, reserved: reserved.map(Arc::new) }
     }
 
     fn has_room(&self, bytes: usize) -> bool {
@@ -167,6 +188,11 @@ impl RunningStatements {
 }
 
 impl RunningStatement {
+    /// Lets the waits of the session with this `activity` find its place in the reserve, if it has one.
+    pub fn belongs_to(&self, activity: &Activity) {
+        self.reserved.iter().for_each(|place| activity.set_reserved_place(Arc::downgrade(place)));
+    }
+
     /// Whether it is counted at `bytes` or more.
     pub fn covers(&self, bytes: usize) -> bool {
         self.bytes >= bytes
@@ -251,4 +277,26 @@ async fn a_process_that_is_past_its_limit_starts_only_the_statements_of_the_rese
     assert_eq!(start().await.err(), Some(crowded()));
     pool.observe(weir_types::Headroom::of(0));
     assert!(all.try_start(MIB).is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_of_locks_that_waits_for_another_leaves_the_reserve_to_that_one() {
+    const MIB: usize = 1 << 20;
+    let pool = Memory::new(0);
+    let all = RunningStatements::new(&pool, 24 * MIB);
+    let _full = all.try_start(24 * MIB).unwrap();
+    let wait = async |progress| {
+        let (running, guard) =
+            (all.start(MIB, (RoleId(1), progress)).await?, crate::interrupt::Guard::default());
+        running.belongs_to(&guard.activity);
+        let lock = sleep(Duration::from_secs(1));
+        guard.wait(Instant::now(), futures::FutureExt::map(lock, Ok)).await.map(|()| running)
+    };
+    let _first = wait(Progress::NotBegun).await.unwrap();
+    assert_eq!(wait(Progress::NotBegun).await.err(), Some(crowded()));
+    let _holders =
+        [wait(Progress::HasWritten).await.unwrap(), wait(Progress::HasWritten).await.unwrap()];
+    assert_eq!(all.bytes.load(Relaxed), 27 * MIB);
+    pool.observe(weir_types::Headroom::of(-1));
+    assert_eq!(wait(Progress::HasWritten).await.err(), Some(crowded()));
 }

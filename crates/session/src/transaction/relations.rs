@@ -161,16 +161,10 @@ impl Session {
 
     /// Takes the weak locks `wanted`, which are not free.
     pub(crate) async fn wait_to_share(&mut self, wanted: &Relations) -> Result<()> {
-        // Their holder may need the room, or the rows that this session's read locks keep.
-        let was_running = self.running.take().is_some();
+        // Their holder may need the rows that this session's read locks keep.
         self.locks.contention.release();
-        let waiting = self.guard.activity.waiting(LockWait::Relation);
-        self.guard.wait(Instant::now(), self.relation_locks.share(wanted)).await?;
-        drop(waiting);
-        if was_running && !self.try_start_running("") {
-            self.start_running("").await?;
-        }
-        Ok(())
+        let _waiting = self.guard.activity.waiting(LockWait::Relation);
+        self.guard.wait(Instant::now(), self.relation_locks.share(wanted)).await
     }
 
     /// Waits for any transaction that has restarted or narrowed a sequence among `used`. Their locks last until the transaction or

@@ -9,9 +9,8 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use weir_exec::{SavedValues, Savepoint, WantedLocks};
 use weir_log::Step;
 use weir_log::locks::{Lock, Purpose, Resource};
@@ -34,9 +33,6 @@ use crate::{Input, Session};
 /// whether that has changed, and leaves it to the commit.
 const RUNS_BEFORE_READ_LOCKS: u32 = 2;
 const RUNS_WITH_READ_LOCKS: u32 = 2;
-/// A statement that waits for longer than this gives up its place among those that are running, which the
-/// lock's holder may need.
-const SHORT_WAIT: Duration = Duration::from_millis(100);
 
 /// Whether a write by key has succeeded on rows that its `wanted` locks all stand for, those of its constraints'
 /// `reads` included. It then does the same on any snapshot at which those are unchanged.
@@ -292,39 +288,25 @@ impl Session {
         let step = self.data().workspace.step().clone();
         let snapshot = (step.position, &*step.state.catalog);
         let may_conflict = !self.is_read_committed();
-        let lock = async {
-            let request = |wanted, nowait, insists| RowRequest {
-                wanted,
-                nowait,
-                snapshot,
-                reads,
-                insists,
-                may_conflict,
-            };
-            let mut first = locker.lock_rows(request(&wanted.nowait, true, false), &guard).await?;
-            if first.changed.is_none() {
-                first.changed =
-                    locker.outlast(request(&wanted.vacancies, false, false), &guard).await?;
-            }
-            if first.changed.is_some() {
-                return Ok(first);
-            }
-            let mut all =
-                locker.lock_rows(request(&wanted.waiting, false, insists), &guard).await?;
-            all.reads.extend(first.reads);
-            Ok(all)
+        let request = |wanted, nowait, insists| RowRequest {
+            wanted,
+            nowait,
+            snapshot,
+            reads,
+            insists,
+            may_conflict,
         };
-        self.wait_for_lock(lock).await
-    }
-
-    /// Awaits a request that may wait for another transaction.
-    pub(crate) async fn wait_for_lock<T>(&mut self, request: impl Future<Output = T>) -> T {
-        let mut request = std::pin::pin!(request);
-        if let Ok(outcome) = timeout(SHORT_WAIT, &mut request).await {
-            return outcome;
+        let mut first = locker.lock_rows(request(&wanted.nowait, true, false), &guard).await?;
+        if first.changed.is_none() {
+            first.changed =
+                locker.outlast(request(&wanted.vacancies, false, false), &guard).await?;
         }
-        self.running = None;
-        request.await
+        if first.changed.is_some() {
+            return Ok(first);
+        }
+        let mut all = locker.lock_rows(request(&wanted.waiting, false, insists), &guard).await?;
+        all.reads.extend(first.reads);
+        Ok(all)
     }
 
     /// Locks what a batch has written so far without locks. Fails with `40001` if it must be run again for that.

@@ -452,12 +452,17 @@ const BEFORE_THE_LINE_CLEARS: &str = "SET statement_timeout = '20s'";
 
 /// Fills the worker with statements of `role` that do not end, until no other of that role can start.
 fn fill_with_sleepers(cluster: &Cluster, role: &str) -> Vec<Client> {
+    fill_with(cluster, role, "SELECT pg_sleep(600) WHERE 1")
+}
+
+/// Likewise, with statements that have this `start`, and then a long list.
+fn fill_with(cluster: &Cluster, role: &str, start: &str) -> Vec<Client> {
     let connect = || Client::connect_as(cluster.workers[0].sql(), role);
     let (mut probe, mut crowd) = (connect(), Vec::from_iter((0..200).map(|_| connect())));
     probe.must("SET statement_timeout = '3s'");
     for (number, sleeper) in crowd.iter_mut().enumerate() {
         let list = ", -1".repeat(600);
-        sleeper.send(&[query(&format!("SELECT pg_sleep(600) WHERE 1 NOT IN (-{number}{list})"))]);
+        sleeper.send(&[query(&format!("{start} NOT IN (-{number}{list})"))]);
     }
     wait_for("the worker to be full", || {
         anyhow::ensure!(probe.ask("SELECT 1") == "ERROR 57014; ready I");
@@ -478,6 +483,31 @@ fn a_role_that_fills_the_worker_stops_neither_another_role_nor_its_own_open_bloc
     assert_eq!(admin.ask("SELECT 1"), "(1); SELECT 1; ready I");
     writer.must("INSERT INTO t VALUES (2, 'two')");
     assert_eq!(writer.ask("COMMIT WORK"), "COMMIT; ready I");
+}
+
+/// Statements that wait for the lock which `hold` takes fill the worker, and its holder can still run another.
+fn wait_in_a_crowd(hold: &str, start: &str) {
+    let (cluster, mut holder) = small_worker();
+    holder.must("INSERT INTO t VALUES (1)");
+    holder.must(BEFORE_THE_LINE_CLEARS);
+    holder.must(hold);
+    let _crowd = fill_with(&cluster, "weir", start);
+    holder.must("SELECT pg_advisory_unlock_all(), random()");
+}
+
+#[test]
+fn statements_that_wait_for_a_table_are_counted_and_do_not_stop_its_holder() {
+    wait_in_a_crowd("BEGIN; LOCK t", "UPDATE t SET body = '' WHERE id");
+}
+
+#[test]
+fn nor_do_those_that_wait_for_a_row() {
+    wait_in_a_crowd("BEGIN; DELETE FROM t", "UPDATE t SET body = '' WHERE id");
+}
+
+#[test]
+fn nor_do_those_that_wait_for_an_advisory_lock() {
+    wait_in_a_crowd("SELECT pg_advisory_lock(1)", "SELECT pg_advisory_xact_lock(1) WHERE 1");
 }
 
 #[test]
