@@ -256,11 +256,11 @@ impl ClusterState {
 
     /// Whether a migration is waiting for open transactions or for loads.
     pub fn is_waiting(&self, id: MigrationId) -> bool {
-        self.migrations.iter().any(|(&own, running)| {
-            running.migration.waits.as_ref().is_some_and(|it| {
-                own == id && running.migration.fills.is_empty() || it.publication == Some(id)
-            })
-        })
+        // Each waiting statement asks this at each entry, and must not look at all the others.
+        let own = self.migrations.get(&id).map(|running| &running.migration);
+        let mut waits = self.migrations.values().filter_map(|it| it.migration.waits.as_ref());
+        own.is_some_and(|it| it.waits.is_some() && it.fills.is_empty())
+            || waits.any(|it| it.publication == Some(id))
     }
 
     /// Whether a migration can keep its statements, its spare indexes and its filler in the log.
@@ -313,7 +313,7 @@ impl ClusterState {
             Command::Lock(_) | Command::Unlock(_) => {
                 let requests = self.locks.all().iter();
                 requests
-                    .map(|it| (8 + it.held.ids().chain(it.wanted.ids()).count()) * ITEM_BYTES)
+                    .map(|it| (1 + it.held.ids().chain(it.wanted.ids()).count()) * ITEM_BYTES)
                     .sum()
             }
             Command::Publish(_) => self.outcomes.len() * ITEM_BYTES,
