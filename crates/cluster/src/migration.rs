@@ -78,7 +78,7 @@ pub struct Migration {
     /// inherits these too.
     #[serde(default, with = "weir_format::Since::<5>")]
     pub spare_indexes: Vec<IndexId>,
-    /// The worker that is filling its tables for the cluster. No other takes over while that is up.
+    /// The worker that is filling its tables for the cluster. Another takes over only once that has been down for a lease.
     #[serde(default, with = "weir_format::Since::<5>")]
     pub filler: Option<WorkerId>,
 }

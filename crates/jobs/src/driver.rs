@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use weir_cluster::{ClusterState, Command, CommitRequestId, MigrationId};
+use weir_cluster::{ClusterState, Command, CommitRequestId, MigrationId, WorkerId};
 use weir_log::Refusal;
 use weir_net::Address;
 use weir_txn::follow::{concurrent_change, cut_off};
@@ -82,7 +82,13 @@ impl Migrations {
         loop {
             let outcome = match job {
                 Job::Watch(index) => self.watch_backfill(index).await,
-                Job::Run(id) => self.run_waiting(id).await,
+                Job::Run(id) => {
+                    // A worker that is marked down may only have fallen behind, and hours of its copy are at stake.
+                    if self.other_filler(id, &self.0.stream.head().state).is_some() {
+                        sleep(LEASE).await;
+                    }
+                    self.run_waiting(id).await
+                }
                 Job::Conclude(id) => self.conclude(id).await,
                 Job::Abandon(id) => self.submit(Command::Abort(id, concurrent_change())).await,
                 Job::GiveUp { id, is_load } => {
@@ -103,6 +109,12 @@ impl Migrations {
             tracing::debug!(?job, %error, "a step of a migration will be tried again");
             sleep(RETRY_AFTER).await;
         }
+    }
+
+    /// The worker that is filling the tables of a migration, unless that is this one.
+    pub(crate) fn other_filler(&self, id: MigrationId, state: &ClusterState) -> Option<WorkerId> {
+        let me = state.placement.worker_at(self.0.endpoint.address());
+        state.migrations.get(&id)?.migration.filler.filter(|&it| Some(it) != me)
     }
 
     async fn correct_locks(&self, owner: CommitRequestId) -> Result<()> {
@@ -148,8 +160,9 @@ fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeS
         jobs.extend(match &running.migration.holder {
             None if running.migration.waits.is_some() => {
                 // Another worker would begin the copy again.
-                let filler = running.migration.filler.filter(|&it| placement.is_up(it));
-                filler.map_or(leads, |it| it == me).then_some(Job::Run(id))
+                let filler = running.migration.filler;
+                let is_free = filler.is_none_or(|it| !placement.is_up(it));
+                (filler == Some(me) || leads && is_free).then_some(Job::Run(id))
             }
             None => (leads && running.is_backfilled()).then_some(Job::Conclude(id)),
             Some(holder) if holder == address => (!held.contains(&id)).then_some(Job::Abandon(id)),

@@ -94,6 +94,10 @@ impl Shadow {
                 return Ok(Migration { holder, fills, pid, ..Migration::default() });
             };
             let waiting = &state.migrations.get(&id).ok_or_else(concurrent_change)?.migration;
+            // A worker that is catching up may have got this job from a state that is long past.
+            if migrations.other_filler(id, state).is_some_and(|it| state.placement.is_up(it)) {
+                return Err(concurrent_change());
+            }
             let (waits, pid) = (waiting.waits.clone(), waiting.pid);
             let filler = state.placement.worker_at(migrations.0.endpoint.address());
             let filler = filler.filter(|_| state.can_resume_migrations());
