@@ -1,7 +1,7 @@
 //! Reads the database as it was at one moment: [directly](crate::direct) where that can be done, and otherwise through RocksDB.
 //!
 //! An [attempt](fuel::attempt) is made by a serving thread. It gives up among very many deleted rows, and
-//! at a block for which it would [wait for the disk](crate::disk_watch).
+//! at a block for which it would [wait for the disk](crate::disk_watch). Any other read goes on among them in [slices](crate::slices).
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -9,11 +9,13 @@ use std::sync::Arc;
 use rust_rocksdb::{
     DB, DBRawIteratorWithThreadMode, ErrorKind, ReadOptions, ReadTier, SnapshotWithThreadMode,
 };
-use weir_store::engine::{self, EngineError, Visitor, through_first_column};
+use weir_store::engine::{self, EngineError, Stop, Visitor, through_first_column};
 use weir_types::fuel;
 
 use crate::direct::{Outcome, Span};
+use crate::gaps::{Keys, after};
 use crate::generations::Generation;
+use crate::slices::{FIRST_SLICE_BYTES, MAX_SLICE_BYTES, Stops, first_slice};
 use crate::ticks::{Tick, segment_of};
 use crate::{end_of, engine_error};
 
@@ -25,6 +27,8 @@ const BYTES_READ_FORWARDS: usize = 4 << 10;
 const MAX_SKIPPED_FORWARDS: u64 = 64;
 /// How many deleted rows in a row an [attempt](fuel::attempt) steps over. There may be millions.
 const MAX_SKIPPED_IN_ATTEMPT: u64 = 1024;
+/// Any other read steps over so many for each row without counting them.
+const MAX_SKIPPED: u64 = 256;
 /// How RocksDB tells that from a block that is not in its cache.
 const TOO_MANY_SKIPPED: &str = "keys skipped";
 
@@ -34,6 +38,8 @@ const LEAST_DIRECT_ROWS: usize = 256;
 type Borrowed<'a> = SnapshotWithThreadMode<'a, DB>;
 
 type Iterator<'a> = DBRawIteratorWithThreadMode<'a, DB>;
+
+type SmallKey = smallvec::SmallVec<[u8; 64]>;
 
 type Flow = Result<ControlFlow<()>, Failure>;
 
@@ -48,12 +54,34 @@ self_cell::self_cell!(
 pub struct Files {
     snapshot: Snapshot,
     tick: Option<Tick>,
+    stops: Stops,
+}
+
+/// How a span is read.
+#[derive(Clone, Copy)]
+struct How {
+    reverse: bool,
+    is_cached: bool,
+    /// How many deleted keys in a row RocksDB steps over, unless it is an attempt. Zero is any number.
+    max_skipped: u64,
 }
 
 enum Failure {
     /// An attempt would have had to wait for the disk.
     Cold,
+    /// These keys are yet to be read, and begin with many deleted ones.
+    Deleted(Keys),
     RocksDb(rust_rocksdb::Error),
+}
+
+impl Failure {
+    /// For an iterator that has ended with this `error`, and left some `keys` unread.
+    fn of(error: rust_rocksdb::Error, keys: impl FnOnce() -> Keys) -> Failure {
+        match error.kind() == ErrorKind::Incomplete && error.as_ref().contains(TOO_MANY_SKIPPED) {
+            true => Failure::Deleted(keys()),
+            false => Failure::RocksDb(error),
+        }
+    }
 }
 
 impl From<rust_rocksdb::Error> for Failure {
@@ -72,7 +100,7 @@ impl engine::Snapshot for Files {
             Outcome::Ended(_) => Ok(found),
             Outcome::Cold => Err(Failure::Cold),
             Outcome::Left(_) => {
-                let get = || self.snapshot.borrow_dependent().get_opt(key, self.options());
+                let get = || self.snapshot.borrow_dependent().get_opt(key, self.options(0));
                 self.generation().disk.time(get).map_err(Failure::from)
             }
         };
@@ -80,18 +108,29 @@ impl engine::Snapshot for Files {
     }
 
     fn scan(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError> {
-        // The cache should not help a scan of a whole shard.
-        let is_cached = through_first_column(prefix).is_some();
-        self.past_gaps((from, &end_of(prefix)), false, visit, |part, visit| {
-            self.visit_forwards(part, |it| it.fill_cache(is_cached), visit)
-        })
+        self.scan_page(prefix, from, &mut { u64::MAX }, visit).map(drop)
     }
 
     fn scan_between(&self, span: Span, reverse: bool, visit: Visitor) -> Result<(), EngineError> {
-        self.past_gaps(span, reverse, visit, |part, visit| match reverse {
-            true => self.visit_backwards(part, visit),
-            false => self.visit_forwards(part, |_| {}, visit),
-        })
+        self.scan_page_between(span, reverse, &mut { u64::MAX }, visit).map(drop)
+    }
+
+    fn scan_page(&self, prefix: &[u8], from: &[u8], skip_bytes: &mut u64, visit: Visitor) -> Stop {
+        // The cache should not help a scan of a whole shard.
+        let is_cached = through_first_column(prefix).is_some();
+        let how = How { reverse: false, is_cached, max_skipped: MAX_SKIPPED };
+        self.past_deleted((from, &end_of(prefix)), how, skip_bytes, visit)
+    }
+
+    fn scan_page_between(
+        &self,
+        span: Span,
+        reverse: bool,
+        skip_bytes: &mut u64,
+        visit: Visitor,
+    ) -> Stop {
+        let how = How { reverse, is_cached: true, max_skipped: MAX_SKIPPED };
+        self.past_deleted(span, how, skip_bytes, visit)
     }
 
     fn waits_for_disk(&self) -> bool {
@@ -103,28 +142,99 @@ impl Files {
     pub fn of(generation: Arc<Generation>) -> Self {
         let take = || Snapshot::new(generation.clone(), |generation| generation.db.snapshot());
         let (snapshot, tick) = generation.ticks.snapshot(take);
-        Files { snapshot, tick }
+        Files { snapshot, tick, stops: Stops::default() }
     }
 
     fn generation(&self) -> &Generation {
         self.snapshot.borrow_owner()
     }
 
-    /// Has `read` visit all of `span` but its [gaps](crate::gaps).
+    /// Visits all of `span` but its [gaps](crate::gaps), unless it stops among other deleted keys.
     #[inline]
-    fn past_gaps(
-        &self,
-        span: Span,
-        reverse: bool,
-        visit: Visitor,
-        read: impl Fn(Span, Visitor) -> Flow,
-    ) -> Result<(), EngineError> {
+    fn past_deleted(&self, span: Span, how: How, skip_bytes: &mut u64, visit: Visitor) -> Stop {
         let Generation { gaps, ticks, .. } = self.generation();
-        let flow = gaps.visit((span, reverse), (self.tick, ticks), visit, read);
-        if matches!(&flow, Err(Failure::RocksDb(it)) if it.as_ref().contains(TOO_MANY_SKIPPED)) {
-            gaps.watch(span, ticks);
+        let (mut rest, mut slice_bytes) = (None::<Keys>, FIRST_SLICE_BYTES);
+        loop {
+            let span = rest.as_ref().map_or(span, |it| (&it.start[..], &it.end[..]));
+            let read = |part: Span, visit: Visitor| self.visit_part(part, how, visit);
+            let keys = match gaps.visit((span, how.reverse), (self.tick, ticks), visit, read) {
+                Err(Failure::Deleted(keys)) if !fuel::is_attempt() => keys,
+                flow => {
+                    if matches!(flow, Err(Failure::Deleted(_))) {
+                        gaps.watch(span, ticks);
+                    }
+                    return end_read(flow).map(|()| None);
+                }
+            };
+            let edge = match self.visit_slices(keys, how, (&mut slice_bytes, skip_bytes), visit) {
+                Ok(ControlFlow::Continue(edge)) => edge,
+                flow => return end_read(flow.map(|_| ControlFlow::Break(()))).map(|()| None),
+            };
+            let keys = match how.reverse {
+                true => span.0.to_vec()..edge.clone(),
+                false => edge.clone()..span.1.to_vec(),
+            };
+            // It reads at least one slice, or the same call might never get further.
+            if keys.is_empty() || *skip_bytes == 0 && slice_bytes > FIRST_SLICE_BYTES {
+                return Ok((!keys.is_empty()).then_some(edge));
+            }
+            rest = Some(keys);
         }
-        end_read(flow)
+    }
+
+    /// Visits [slices](crate::slices) of some `keys` that begin with many deleted ones, until one has had a row or has spent the
+    /// `skip_bytes`. Gives the place that it has reached.
+    #[cold]
+    fn visit_slices(
+        &self,
+        mut keys: Keys,
+        how: How,
+        (slice_bytes, skip_bytes): (&mut u64, &mut u64),
+        visit: Visitor,
+    ) -> Result<ControlFlow<(), Vec<u8>>, Failure> {
+        let (Generation { db, gaps, ticks, .. }, reverse) = (self.generation(), how.reverse);
+        let (whole, mut has_rows) = (keys.clone(), false);
+        let read = |slice: Span, visit: Visitor| {
+            self.visit_part(slice, How { max_skipped: 0, ..how }, visit)
+        };
+        self.stops.skip(&mut keys, reverse);
+        while !keys.is_empty() {
+            let (slice, bytes) = first_slice(db, &keys, reverse, *slice_bytes);
+            *slice_bytes = MAX_SLICE_BYTES.min(4 * *slice_bytes);
+            *skip_bytes = skip_bytes.saturating_sub(bytes);
+            let [first, all] = [&slice, &keys].map(|it| (&it.start[..], &it.end[..]));
+            let mut visit = |key: &[u8], value: &[u8]| {
+                has_rows = true;
+                visit(key, value)
+            };
+            if gaps
+                .visit_slice((first, all, reverse), (self.tick, ticks), &mut visit, read)?
+                .is_break()
+            {
+                return Ok(ControlFlow::Break(()));
+            }
+            keys = if reverse { keys.start..slice.start } else { slice.end..keys.end };
+            if has_rows || *skip_bytes == 0 {
+                break;
+            }
+        }
+        let edge = if reverse { keys.end.max(keys.start) } else { keys.start.min(keys.end) };
+        if !has_rows && *skip_bytes == 0 {
+            self.stops.note(if reverse {
+                edge.clone()..whole.end
+            } else {
+                whole.start..edge.clone()
+            });
+        }
+        Ok(ControlFlow::Continue(edge))
+    }
+
+    #[inline]
+    fn visit_part(&self, span: Span, how: How, visit: Visitor) -> Flow {
+        match how.reverse {
+            true => self.visit_backwards(span, how, visit),
+            false => self.visit_forwards(span, how, visit),
+        }
     }
 
     fn directly(&self, (start, end): Span, reverse: bool, visit: Visitor) -> Outcome {
@@ -138,13 +248,7 @@ impl Files {
         }
     }
 
-    /// `adjust` is for the options of whatever RocksDB has to read.
-    fn visit_forwards(
-        &self,
-        (start, end): Span,
-        adjust: impl Fn(&mut ReadOptions),
-        visit: Visitor,
-    ) -> Flow {
+    fn visit_forwards(&self, (start, end): Span, how: How, visit: Visitor) -> Flow {
         let mut resume: Option<Vec<u8>> = None;
         loop {
             let (from, mut rows) = (resume.as_deref().unwrap_or(start), 0);
@@ -159,31 +263,37 @@ impl Files {
             if resume.is_some() && rows < LEAST_DIRECT_ROWS {
                 end.clone_into(&mut left.end);
             }
-            let mut options = self.between(&left.start, &left.end);
-            adjust(&mut options);
+            let options = self.between((&left.start, &left.end), how);
             let _turn = self.generation().turn_to_iterate();
-            let rest = self.visit(options, &left.start, visit);
-            if rest.status().map(|()| rest.valid())? {
+            let mut last = SmallKey::new();
+            let rest = self.visit(options, &left.start, &mut |key, value| {
+                last.clear();
+                last.extend_from_slice(key);
+                visit(key, value)
+            });
+            let unread = || if last.is_empty() { left.start } else { after(&last) }..end.to_vec();
+            rest.status().map_err(|error| Failure::of(error, unread))?;
+            if rest.valid() {
                 return Ok(ControlFlow::Break(()));
             }
             resume = Some(left.end);
         }
     }
 
-    fn visit_backwards(&self, span: Span, visit: Visitor) -> Flow {
+    fn visit_backwards(&self, span: Span, how: How, visit: Visitor) -> Flow {
         match self.directly(span, true, visit) {
             Outcome::Ended(flow) => Ok(flow),
             Outcome::Cold => Err(Failure::Cold),
-            Outcome::Left(keys) => self.iterate_backwards((&keys.start, &keys.end), visit),
+            Outcome::Left(keys) => self.iterate_backwards((&keys.start, &keys.end), how, visit),
         }
     }
 
     /// RocksDB looks one key ahead, and going backwards it ignores the bound until it has found one. So a
     /// scan that got to its first key could go on through every row of a dropped index. This one reads
     /// its first keys forwards, and never gets there. For a short list that is also the cheaper way.
-    fn iterate_backwards(&self, (start, end): Span, visit: Visitor) -> Flow {
+    fn iterate_backwards(&self, (start, end): Span, how: How, visit: Visitor) -> Flow {
         let _turn = self.generation().turn_to_iterate();
-        let mut options = self.between(start, end);
+        let mut options = self.between((start, end), how);
         options.set_max_skippable_internal_keys(MAX_SKIPPED_FORWARDS);
         let mut bytes = Vec::with_capacity(2 * BYTES_READ_FORWARDS);
         let mut first = Vec::with_capacity(ROWS_READ_FORWARDS);
@@ -207,20 +317,23 @@ impl Files {
         let mut first = first.into_iter().rev().map(|row| row.map(|it| &bytes[it])).peekable();
         if has_more {
             let last_read = first.peek().map(|[key, _]| *key);
-            let mut options = self.between(start, end);
+            let mut options = self.between((start, end), how);
             // The filters would be asked for the first column of `end`.
             if through_first_column(start) != through_first_column(end) {
                 options.set_total_order_seek(true);
             }
             let mut rows = self.snapshot.borrow_dependent().raw_iterator_opt(options);
             self.generation().disk.time(|| rows.seek_for_prev(end));
+            let mut last = SmallKey::from_slice(end);
             while let Some((key, value)) = rows.item().filter(|(key, _)| Some(*key) > last_read) {
                 if key != end && visit(key, value).is_break() {
                     return Ok(ControlFlow::Break(()));
                 }
+                last.clear();
+                last.extend_from_slice(key);
                 rows.prev();
             }
-            rows.status()?;
+            rows.status().map_err(|error| Failure::of(error, || start.to_vec()..last.to_vec()))?;
         }
         Ok(first.try_for_each(|[key, value]| visit(key, value)))
     }
@@ -236,8 +349,9 @@ impl Files {
         rows
     }
 
-    fn options(&self) -> ReadOptions {
+    fn options(&self, max_skipped: u64) -> ReadOptions {
         let mut options = ReadOptions::default();
+        options.set_max_skippable_internal_keys(max_skipped);
         if fuel::is_attempt() {
             options.set_max_skippable_internal_keys(MAX_SKIPPED_IN_ATTEMPT);
             if self.generation().disk.is_waiting() {
@@ -248,8 +362,9 @@ impl Files {
     }
 
     /// How to read the keys from `start` and below `end`.
-    fn between(&self, start: &[u8], end: &[u8]) -> ReadOptions {
-        let mut options = self.options();
+    fn between(&self, (start, end): Span, how: How) -> ReadOptions {
+        let mut options = self.options(how.max_skipped);
+        options.fill_cache(how.is_cached);
         options.set_iterate_lower_bound(start);
         options.set_iterate_upper_bound(end);
         // The bloom filters can help only if all the keys have one first column.

@@ -20,16 +20,18 @@ use crate::ticks::{Header, Tick, Ticks};
 /// A run is worth remembering from so many deleted keys on. To step over a gap costs as much as over this many.
 const LEAST_KEYS: u64 = 512;
 const KEYS_PER_GAP: u64 = 64;
-/// With more gaps all are forgotten. With more watches the oldest is, and so is one that sees more puts.
+/// With more gaps all are forgotten. With more watches one is, and so is one that sees more puts.
 const MAX_GAPS: usize = 1024;
-const MAX_WATCHES: usize = 16;
+const MAX_WATCHES: usize = 32;
 const MAX_WATCHED_PUTS: usize = 1024;
+/// A younger watch is not given up for a new one. Otherwise a read of many shards would push out all its own before it came again.
+const LEAST_WATCH: Duration = Duration::from_secs(2);
 /// No longer key is kept.
 const MAX_KEY_BYTES: usize = 256;
 /// A gap that no read has met for this long, or twice that, is forgotten.
 const IDLE: Duration = Duration::from_secs(30);
 
-type Keys = Range<Vec<u8>>;
+pub type Keys = Range<Vec<u8>>;
 
 #[derive(Default)]
 pub struct Gaps {
@@ -55,10 +57,11 @@ struct Gap {
 struct Watch {
     keys: Keys,
     since: Tick,
+    began: Instant,
     puts: Vec<Vec<u8>>,
 }
 
-fn after(key: &[u8]) -> Vec<u8> {
+pub fn after(key: &[u8]) -> Vec<u8> {
     [key, &[0]].concat()
 }
 
@@ -85,6 +88,18 @@ impl Known {
         }
     }
 
+    /// Adds a gap that overlaps none, as one with those that it touches.
+    fn join(&mut self, mut keys: Keys, mut since: Tick) {
+        let before = self.gaps.range::<Vec<u8>, _>(..&keys.start).next_back();
+        if let Some((start, gap)) = before.filter(|(_, gap)| gap.end == keys.start) {
+            (keys.start, since) = (start.clone(), since.max(gap.since));
+        }
+        if let Some(gap) = self.gaps.remove(&keys.end) {
+            (keys.end, since) = (gap.end, since.max(gap.since));
+        }
+        self.add(keys, since);
+    }
+
     /// Leaves no gap within `span`.
     fn cut(&mut self, span @ (start, end): Span) {
         for first in Vec::from_iter(self.within(span).map(|(first, _)| first.clone())) {
@@ -103,19 +118,24 @@ impl Known {
         });
     }
 
-    /// Takes in the spans that a read of `span` has `found` empty at `tick`, if that is still watched.
-    fn learn(&mut self, span: Span, found: Vec<Keys>, tick: Tick) {
+    /// Takes in the spans that a read of `span` has `found` empty at `tick`, if that is still watched. The watch then ends,
+    /// unless the read `goes_on`.
+    fn learn(&mut self, span: Span, found: Vec<Keys>, tick: Tick, goes_on: bool) {
         let counts = |it: &Watch| it.since <= tick && overlaps(&it.keys, span);
         let Some(nth) = self.watches.iter().position(counts) else { return };
-        let Watch { keys: watched, puts, .. } = self.watches.remove(nth);
+        let watch = self.watches.remove(nth);
+        let Watch { keys: watched, puts, .. } = &watch;
         for keys in found {
             let keys = keys.start.max(watched.start.clone())..keys.end.min(watched.end.clone());
             if keys.start < keys.end {
                 self.cut((&keys.start, &keys.end));
-                self.add(keys, tick);
+                self.join(keys, tick);
             }
         }
         puts.iter().for_each(|key| self.cut((key, &after(key))));
+        if goes_on {
+            self.watches.insert(nth, watch);
+        }
     }
 }
 
@@ -146,11 +166,30 @@ impl Gaps {
             self.is_any.store(true, SeqCst);
             // A change that has missed the watch has its tick by now.
             let (keys, since) = (start.to_vec()..end.to_vec(), ticks.begun());
-            known.watches.push(Watch { keys, since, puts: Vec::new() });
-            if known.watches.len() > MAX_WATCHES {
-                known.watches.remove(0);
+            if known.watches.len() == MAX_WATCHES {
+                let is_old = known.watches[0].began.elapsed() >= LEAST_WATCH;
+                known.watches.remove(if is_old { 0 } else { MAX_WATCHES - 1 });
             }
+            known.watches.push(Watch { keys, since, began: Instant::now(), puts: Vec::new() });
         }
+    }
+
+    /// Has `read` visit the first `slice` of a `span` that begins with many deleted keys. Its long runs become gaps, or else are watched.
+    pub fn visit_slice<E>(
+        &self,
+        (slice, span, reverse): (Span, Span, bool),
+        (tick, ticks): (Option<Tick>, &Ticks),
+        visit: Visitor,
+        read: impl Fn(Span, Visitor) -> Result<ControlFlow<()>, E>,
+    ) -> Result<ControlFlow<()>, E> {
+        let mut survey = Survey::new(slice, reverse);
+        let flow = read(slice, &mut |key, value| survey.pass(key, || visit(key, value)))?;
+        if let Some(found) = survey.finish(slice, flow) {
+            self.watch(span, ticks);
+            let goes_on = flow.is_continue() && slice != span;
+            tick.inspect(|&tick| self.known.write().learn(slice, found, tick, goes_on));
+        }
+        Ok(flow)
     }
 
     /// Visits `span` as a snapshot of `tick` has it, and has `read` visit each part of it that is in no gap.
@@ -185,14 +224,9 @@ impl Gaps {
                 break;
             }
         }
-        if let Some(mut survey) = survey {
-            if flow.is_continue() {
-                survey.end_run(if reverse { span.0.to_vec() } else { span.1.to_vec() });
-            }
-            // Otherwise the watch is for a read that goes further, or the other way.
-            if !survey.found.is_empty() {
-                self.known.write().learn(span, survey.found, tick);
-            }
+        // Otherwise the watch is for a read that goes further, or the other way.
+        if let Some(found) = survey.and_then(|it| it.finish(span, flow)) {
+            self.known.write().learn(span, found, tick, false);
         }
         Ok(flow)
     }
@@ -253,6 +287,14 @@ impl Survey {
             let edge = std::mem::take(&mut self.edge);
             self.found.push(if self.reverse { at..edge } else { edge..at });
         }
+    }
+
+    /// The runs of a read of `span` that has ended with this `flow`, if it has any.
+    fn finish(mut self, (start, end): Span, flow: ControlFlow<()>) -> Option<Vec<Keys>> {
+        if flow.is_continue() {
+            self.end_run(if self.reverse { start } else { end }.to_vec());
+        }
+        (!self.found.is_empty()).then_some(self.found)
     }
 
     fn pass(&mut self, key: &[u8], visit: impl FnOnce() -> ControlFlow<()>) -> ControlFlow<()> {

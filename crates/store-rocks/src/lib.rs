@@ -23,6 +23,7 @@ mod options;
 mod parcel;
 mod read_only;
 mod scratch;
+mod slices;
 mod ticks;
 mod tombstones;
 mod warming;

@@ -91,7 +91,8 @@ pub enum Declined {
     NoSuchIndex(IndexId),
     /// It has no memory for a value that the selection computes.
     TooLarge,
-    /// It has not reached the position, but is at work on the entries before it, and on time.
+    /// It has not reached the position, but is at work on the entries before it, and on time. Or it has stepped over some
+    /// deleted keys at the start of a range, and will go on from there when it is asked again.
     Applying,
     /// The reply would take this many bytes, or have a row, beyond what the asker has made room for.
     NeedsRoom(usize),

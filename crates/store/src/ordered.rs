@@ -11,9 +11,8 @@ use weir_plan::{Prefix, Range, RowOrder};
 use weir_types::{Key, Packer};
 
 use self::scan::Scan;
-use crate::engine::EngineError;
 use crate::keys;
-use crate::read::{Budget, Reader};
+use crate::read::{Budget, ReadError, Reader};
 
 mod scan;
 
@@ -23,8 +22,9 @@ pub const MAX_PREFIX_BYTES: usize = 128 << 10;
 const LONG_PAGE_ROWS: usize = 4096;
 
 impl Reader<'_> {
-    /// The first rows of `range` here. There is at least one whatever the budget, unless there are none.
-    pub fn first_rows(self, range: &Range, budget: &mut Budget) -> Result<Prefix, EngineError> {
+    /// The first rows of `range` here. There is at least one whatever the budget, unless there are none, or it ends
+    /// [among deleted keys](ReadError::AmongDeleted).
+    pub fn first_rows(self, range: &Range, budget: &mut Budget) -> Result<Prefix, ReadError> {
         let Reader { layout, bucket, .. } = self;
         if !range.key.is_empty() {
             return self.first_of_length(range, range.key.stored_order().0, budget);
@@ -33,10 +33,13 @@ impl Reader<'_> {
         let mut least = Some(0);
         while let Some(from) = least.take() {
             let mut next = None;
-            self.rows.scan(&header, &[&header[..], &[from]].concat(), &mut |key, _| {
+            let from = [&header[..], &[from]].concat();
+            let stop = self.rows.scan_page(&header, &from, &mut 0, &mut |key, _| {
                 next = Some(key[header.len()]);
                 ControlFlow::Break(())
             })?;
+            // Deleted keys may lie outside the range, so it is taken that their length has rows too.
+            next = next.or(stop.map(|key| key[header.len()]));
             if let Some(length) = next {
                 lengths.push(length);
                 least = length.checked_add(1);
@@ -64,13 +67,14 @@ impl Reader<'_> {
         range: &Range,
         length: u8,
         budget: &mut Budget,
-    ) -> Result<Prefix, EngineError> {
+    ) -> Result<Prefix, ReadError> {
         let Reader { layout, bucket, .. } = self;
         let (header, key) =
             (keys::shard_prefix(layout.index, bucket), keys::stored_form(&range.key).1);
         let stored = [&header[..], &[length], &key].concat();
         let (mut packer, mut is_complete) = (Packer::default(), true);
         let most = range.rows.min(self.rows.rows_per_page()).max(1);
+        let (mut skip_bytes, mut has_stopped) = (budget.skip_bytes, false);
         let mut visit = |row: &[u8]| {
             let (rows, bytes) = packer.size();
             if rows == most || bytes >= MAX_PREFIX_BYTES {
@@ -91,13 +95,19 @@ impl Reader<'_> {
                 span: (start.as_bytes(), end.as_bytes()),
                 reverse: range.reverse,
                 visit: &mut visit,
+                skip_bytes: &mut skip_bytes,
+                has_stopped: &mut has_stopped,
             };
             let _ = scan.list(&stored, range.key.as_bytes())?;
         } else if let Some(value) = self.rows.get(&stored)? {
             let _ = visit(layout.row(&stored, &value, &mut Vec::new()));
         }
+        budget.skip_bytes = skip_bytes;
         budget.charge_seek();
-        Ok(Prefix { rows: packer.finish(), is_complete })
+        if has_stopped && packer.size().0 == 0 {
+            return Err(ReadError::AmongDeleted);
+        }
+        Ok(Prefix { rows: packer.finish(), is_complete: is_complete && !has_stopped })
     }
 }
 

@@ -8,7 +8,7 @@ use weir_types::{IndexId, ShardId};
 
 use crate::Bucket;
 use crate::chunks::{self, Chunks};
-use crate::engine::{EngineError, Snapshot};
+use crate::engine::{EngineError, PAGE_SKIP_BYTES, Snapshot};
 use crate::history::Version;
 use crate::keys;
 use crate::read::ReadError;
@@ -33,6 +33,7 @@ struct Reading {
     bytes: usize,
     /// It ends once it has so many.
     full_bytes: usize,
+    skip_bytes: u64,
     resume: Option<Bytes>,
 }
 
@@ -47,7 +48,7 @@ impl Version {
         if !self.holds(shard) {
             return Err(ReadError::NotHeld);
         }
-        let (mut reading, mut lacking) = (Reading { full_bytes, ..Reading::default() }, Vec::new());
+        let (mut reading, mut lacking) = (Reading::up_to(full_bytes), Vec::new());
         for &index in self.schema.ids() {
             let prefix = &keys::shard_prefix(index, self.bucket(shard))[..];
             if from > prefix && !from.starts_with(prefix) {
@@ -74,12 +75,16 @@ impl Version {
 }
 
 impl Reading {
+    fn up_to(full_bytes: usize) -> Reading {
+        Reading { full_bytes, skip_bytes: PAGE_SKIP_BYTES, ..Reading::default() }
+    }
+
     /// Adds the entries of `part`, from the key `from` on, until the page is full or one cannot be read. It fails
     /// only if that is the first.
     fn read(&mut self, disk: &dyn Snapshot, part: Part, from: &[u8]) -> Result<(), EngineError> {
         let (prefix, most_rows) = (keys::shard_prefix(part.0, part.1), disk.rows_per_page());
         let mut chunk = Vec::new();
-        let scanned = disk.scan_once(&prefix, from, &mut |key, value| {
+        let scanned = disk.scan_page(&prefix, from, &mut self.skip_bytes, &mut |key, value| {
             if self.bytes + chunk.len() >= self.full_bytes || self.rows == most_rows {
                 self.resume = Some(Bytes::copy_from_slice(key));
                 return ControlFlow::Break(());
@@ -88,9 +93,13 @@ impl Reading {
             chunks::push(&mut chunk, &key[keys::HEADER..], value);
             ControlFlow::Continue(())
         });
-        if let Err(error) = scanned {
-            let (last, _) = chunks::entries(&chunk).last().ok_or(error)?;
-            self.resume = Some([&prefix[..], last, &[0]].concat().into());
+        match scanned {
+            Ok(None) => {}
+            Ok(Some(stop)) => self.resume = Some(stop.into()),
+            Err(error) => {
+                let (last, _) = chunks::entries(&chunk).last().ok_or(error)?;
+                self.resume = Some([&prefix[..], last, &[0]].concat().into());
+            }
         }
         self.bytes += chunk.len();
         self.chunks.push((part.1.shard(), part.0, chunk));
@@ -109,7 +118,7 @@ impl Reading {
 impl RawPage {
     /// A page of one `part` alone.
     pub fn of(disk: &dyn Snapshot, part: Part, from: &[u8]) -> Result<RawPage, EngineError> {
-        let mut reading = Reading { full_bytes: PAGE_BYTES, ..Reading::default() };
+        let mut reading = Reading::up_to(PAGE_BYTES);
         reading.read(disk, part, from).map(|()| reading.finish())
     }
 

@@ -1,7 +1,7 @@
 //! Reads one page of one shard from a [`Version`].
 //!
-//! A page ends when its budget does, however few rows matched, so no read runs for long. Its
-//! cursor is the engine's key of the next row, which means the same on every replica.
+//! A page ends when its budget does, however few rows matched and however many are deleted, so no read runs for long. Its
+//! cursor is a key of the engine's at or before the next row, which means the same on every replica.
 
 use std::ops::ControlFlow;
 
@@ -11,7 +11,7 @@ use weir_plan::{Collector, Found, Lookup, Prefix, Selection, Target};
 use weir_types::fuel::{self, Meter};
 use weir_types::{IndexId, ShardId};
 
-use crate::engine::{EngineError, Snapshot};
+use crate::engine::{EngineError, PAGE_SKIP_BYTES, Snapshot};
 use crate::history::Version;
 use crate::layout::Layout;
 use crate::range::Range;
@@ -56,6 +56,8 @@ pub struct Budget {
     bytes: usize,
     /// What the selections' expressions may still spend.
     fuel: u64,
+    /// How much more of the disk it may step over, where most keys are deleted.
+    pub skip_bytes: u64,
     /// How many rows have been read.
     pub scanned: u64,
     /// The largest of those that were kept.
@@ -66,7 +68,15 @@ pub struct Budget {
 
 impl Budget {
     pub const fn new(rows: usize, bytes: usize, fuel: u64) -> Self {
-        Self { rows, bytes, fuel, scanned: 0, largest_bytes: 0, is_for_whole_lists: false }
+        Self {
+            rows,
+            bytes,
+            fuel,
+            skip_bytes: PAGE_SKIP_BYTES,
+            scanned: 0,
+            largest_bytes: 0,
+            is_for_whole_lists: false,
+        }
     }
 
     /// One for a reader that has no use for a part of a list.
@@ -82,7 +92,7 @@ impl Budget {
     }
 
     pub fn is_spent(&self) -> bool {
-        self.rows == 0 || self.bytes == 0 || self.fuel == 0
+        self.rows == 0 || self.bytes == 0 || self.fuel == 0 || self.skip_bytes == 0
     }
 
     /// Whether there is enough to start on this many lookups.
@@ -173,6 +183,8 @@ pub enum ReadError {
     NotHeld,
     Incomplete(IndexId, ShardId),
     NoSuchIndex(IndexId),
+    /// A range has only deleted keys so far. The next read of it from this version goes on from there.
+    AmongDeleted,
     Engine(EngineError),
 }
 
@@ -206,7 +218,7 @@ impl Version {
         if matches!(lookup.target, Target::Shard(_)) && resume.is_some_and(is_of_parent) {
             return Err(ReadError::Incomplete(layout.index, shard));
         }
-        Ok(self.reader(layout, shard).page(lookup, resume, budget)?)
+        self.reader(layout, shard).page(lookup, resume, budget)
     }
 
     pub fn reader<'a>(&'a self, layout: &'a Layout, shard: ShardId) -> Reader<'a> {
@@ -228,7 +240,7 @@ impl Reader<'_> {
         lookup: &Lookup,
         resume: Option<&[u8]>,
         budget: &mut Budget,
-    ) -> Result<Page, EngineError> {
+    ) -> Result<Page, ReadError> {
         let (Reader { layout, bucket, .. }, no_key) = (self, weir_types::Key::EMPTY);
         let key = lookup.target.key().unwrap_or(&no_key);
         if let Some(error) = layout.failure(self.rows, bucket, key)? {
@@ -255,7 +267,8 @@ impl Reader<'_> {
         let is_all = resume.is_none() && range.as_ref().is_some_and(Range::is_whole);
         let mut len = if is_all { self.rows.count(&prefix) } else { None };
         let start = range.as_mut().and_then(|range| range.start.take());
-        let skip = std::cell::Cell::new(None);
+        let (skip, mut skip_bytes, mut stop) =
+            (std::cell::Cell::new(None), budget.skip_bytes, None);
         let mut visit = |key: &[u8], value: &[u8]| {
             if range.as_ref().is_some_and(|range| range.ends_before(key)) {
                 return ControlFlow::Break(());
@@ -279,17 +292,21 @@ impl Reader<'_> {
         };
         if !is_whole_key {
             let from = resume.map(|cursor| keys::stored_under(&prefix, cursor)).or(start);
-            self.rows.scan(&prefix, from.as_ref().unwrap_or(&prefix), &mut visit)?;
+            let mut scan =
+                |from: &[u8]| self.rows.scan_page(&prefix, from, &mut skip_bytes, &mut visit);
+            stop = scan(from.as_ref().unwrap_or(&prefix))?;
             while let Some(later) = skip.take() {
-                self.rows.scan(&prefix, &later, &mut visit)?;
+                stop = scan(&later)?;
             }
         } else if let Some(row) = self.rows.get(&prefix)? {
             let _ = visit(&prefix, &row);
         }
+        stop.take_if(|key| range.is_some_and(|range| range.ends_before(key)));
+        budget.skip_bytes = skip_bytes;
         budget.charge_seek();
         Ok(Page {
             found: selector.take(),
-            resume: next,
+            resume: next.or(stop.map(Bytes::from)),
             scanned: budget.scanned - scanned,
             prefix: None,
         })

@@ -211,7 +211,12 @@ impl Server {
         let read = move |server: &Self| {
             server.on_lease(|| server.read((&version, at), is_idle, &questions, budget, allowance))
         };
-        self.in_turn((threads, priority), read).await?
+        let answers = self.in_turn((threads, priority), read).await??;
+        // Only as the reply to a whole request does this tell the asker that there is progress.
+        match answers.first() {
+            Some(Err(Declined::Applying)) => Err(Declined::Applying),
+            _ => Ok(answers),
+        }
     }
 
     /// Answers a peer's request, unless that is [withdrawn](Self::withdraw) first.
@@ -354,11 +359,11 @@ impl Server {
         let seek = move |baseline: &Version| {
             let header = &from[..keys::HEADER];
             let mut next = keys::past_part(header);
-            baseline.rows.scan_once(header, &from, &mut |key, _| {
+            let stop = baseline.rows.scan_page(header, &from, &mut 0, &mut |key, _| {
                 next = key.to_vec();
                 ControlFlow::Break(())
             })?;
-            Ok(next)
+            Ok(stop.unwrap_or(next))
         };
         *resume = Some(self.in_idle_time(baseline, seek).await.ok()?.into());
         Some(position)
@@ -451,6 +456,7 @@ impl Server {
             }
             ReadError::Incomplete(..) => Declined::NotHeld,
             ReadError::NoSuchIndex(index) => Declined::NoSuchIndex(index),
+            ReadError::AmongDeleted => Declined::Applying,
             ReadError::Engine(error) => {
                 self.note(error);
                 Declined::Unreadable

@@ -107,36 +107,41 @@ impl Version {
         let mut selector = Selector::new(&lookup.selection, layout, first.columns().count());
         let (mut list, mut scanned, mut gap, mut stop) = (Some(start.clone()), 0, 0, None);
         let room = self.rows.rows_per_page() as u64;
-        self.rows.scan(&start[..keys::HEADER], &start, &mut |key, value| {
-            loop {
-                let Some(prefix) = &list else { return ControlFlow::Break(()) };
-                match key[..prefix.len().min(key.len())].cmp(prefix) {
-                    std::cmp::Ordering::Equal if !budget.is_spent() && scanned < room => break,
-                    std::cmp::Ordering::Less if gap < MAX_GAP_ROWS => {
-                        gap += 1;
-                        return ControlFlow::Continue(());
-                    }
-                    std::cmp::Ordering::Greater => {
-                        pages.push(Page { found: selector.take(), scanned, ..Page::default() });
-                        (list, scanned, gap) = (lists.next(), 0, 0);
-                    }
-                    _ => {
-                        stop = Some(Bytes::copy_from_slice(key));
-                        return ControlFlow::Break(());
+        let (header, mut skip_bytes) = (&start[..keys::HEADER], budget.skip_bytes);
+        let among_deleted =
+            self.rows.scan_page(header, &start, &mut skip_bytes, &mut |key, value| {
+                loop {
+                    let Some(prefix) = &list else { return ControlFlow::Break(()) };
+                    match key[..prefix.len().min(key.len())].cmp(prefix) {
+                        std::cmp::Ordering::Equal if !budget.is_spent() && scanned < room => break,
+                        std::cmp::Ordering::Less if gap < MAX_GAP_ROWS => {
+                            gap += 1;
+                            return ControlFlow::Continue(());
+                        }
+                        std::cmp::Ordering::Greater => {
+                            pages.push(Page { found: selector.take(), scanned, ..Page::default() });
+                            (list, scanned, gap) = (lists.next(), 0, 0);
+                        }
+                        _ => {
+                            stop = Some(Bytes::copy_from_slice(key));
+                            return ControlFlow::Break(());
+                        }
                     }
                 }
-            }
-            scanned += 1;
-            selector.push((key, value), budget);
-            ControlFlow::Continue(())
-        })?;
+                scanned += 1;
+                selector.push((key, value), budget);
+                ControlFlow::Continue(())
+            })?;
+        budget.skip_bytes = skip_bytes;
         budget.charge_seek();
+        let stop = stop.or(among_deleted.map(Bytes::from));
         if list.is_some() && stop.is_none() {
             // The shard has no more rows.
             pages.push(Page { found: selector.take(), scanned, ..Page::default() });
             pages.extend(lists.map(|_| Page::default()));
         } else if scanned > 0 {
-            pages.push(Page { found: selector.take(), scanned, resume: stop, ..Page::default() });
+            let resume = stop.filter(|key| list.is_some_and(|prefix| key.starts_with(&prefix)));
+            pages.push(Page { found: selector.take(), scanned, resume, ..Page::default() });
         }
         Ok(pages)
     }

@@ -17,8 +17,10 @@ use super::{Result, Span, Unread, filter};
 use crate::disk_watch::DiskWatch;
 use crate::files::is_one_list;
 
-/// After so many old versions and deletions in a row, RocksDB takes over. It seeks past them, or ends an attempt.
+/// After so many old versions and deletions, less so many for each row among them, RocksDB takes over. It seeks past them, ends an
+/// attempt, or reads them in [slices](crate::slices).
 const MAX_SKIPPED: usize = 2048;
+const SKIPPED_PER_ROW: usize = 256;
 /// A run that has given so many blocks is being scanned. Further ones are not cached, and the disk is read ahead.
 const LOOKUP_BLOCKS: usize = 2;
 const MAX_BYTES_AHEAD: usize = 512 << 10;
@@ -125,7 +127,7 @@ impl<'a> Read<'a> {
 impl<'a> Merge<'a> {
     /// `last` is the key of the last row that it has dealt with.
     fn forwards(&mut self, visit: Visitor, last: &mut Vec<u8>) -> Result<ControlFlow<()>> {
-        let mut skipped = 0;
+        let mut skipped = 0_usize;
         while let Some(version) = self.runs.first().map(|run| run.version()) {
             skipped += 1;
             if version.key() != last {
@@ -135,7 +137,7 @@ impl<'a> Merge<'a> {
                     if visit(last, value).is_break() {
                         return Ok(ControlFlow::Break(()));
                     }
-                    skipped = 0;
+                    skipped = skipped.saturating_sub(SKIPPED_PER_ROW);
                 }
             }
             (skipped < MAX_SKIPPED).then_some(()).ok_or(Unread::Declined)?;
@@ -146,7 +148,7 @@ impl<'a> Merge<'a> {
 
     /// Likewise. A version is known to be the newest only once the next has been seen.
     fn backwards(&mut self, visit: Visitor, last: &mut Vec<u8>) -> Result<ControlFlow<()>> {
-        let (mut key, mut value, mut skipped) = (Vec::new(), Vec::new(), 0);
+        let (mut key, mut value, mut skipped) = (Vec::new(), Vec::new(), 0_usize);
         while let Some(version) = self.runs.first().map(|run| run.version()) {
             skipped += 1;
             version.key().clone_into(&mut key);
@@ -158,7 +160,7 @@ impl<'a> Merge<'a> {
                 if exists && visit(last, &value).is_break() {
                     return Ok(ControlFlow::Break(()));
                 }
-                skipped = if exists { 0 } else { skipped };
+                skipped = skipped.saturating_sub(if exists { SKIPPED_PER_ROW } else { 0 });
             }
         }
         Ok(ControlFlow::Continue(()))

@@ -12,6 +12,7 @@ use weir_types::fuel::{self, Meter};
 use weir_types::{IndexId, Position, ShardId};
 
 use crate::chunks::{self, Chunks};
+use crate::engine::PAGE_SKIP_BYTES;
 use crate::history::Version;
 use crate::inflow::{Cursor, Page};
 use crate::keys;
@@ -136,7 +137,8 @@ impl Version {
         let (mut entry, mut buffer, mut bytes) = (Entry::default(), Vec::new(), 0);
         let (max_rows, meter) =
             (pull.max_rows.min(self.rows.rows_per_page() as u64), Meter::start());
-        self.rows.scan_once(prefix, prefix.max(&pull.from), &mut |key, value| {
+        let (from, mut skip_bytes) = (prefix.max(&pull.from), PAGE_SKIP_BYTES);
+        let stop = self.rows.scan_page(prefix, from, &mut skip_bytes, &mut |key, value| {
             let is_spent = page.scanned > 0 && meter.spent() >= fuel::PAGE;
             if page.scanned >= max_rows || bytes >= max_bytes || is_spent {
                 page.resume = Some(Bytes::copy_from_slice(key));
@@ -168,6 +170,7 @@ impl Version {
             }
             ControlFlow::Continue(())
         })?;
+        page.resume = page.resume.or(stop.map(Bytes::from));
         page.chunks = piles.into_iter().collect();
         Ok(page)
     }

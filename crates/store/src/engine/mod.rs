@@ -202,6 +202,13 @@ pub trait Parcel: Any + Send {
 /// Takes a key and its value, and says whether to go on.
 pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
 
+/// Where a scan has stopped among deleted keys, if it has. The keys from there on are yet to be read, or in reverse those below it.
+/// It lies strictly within what was to be read, and need not be any row's key.
+pub type Stop = Result<Option<Vec<u8>>, EngineError>;
+
+/// How much of the disk one page steps over, where most keys are deleted. That is about a million keys.
+pub const PAGE_SKIP_BYTES: u64 = 4 << 20;
+
 /// An engine's contents at one moment.
 pub trait Snapshot: Send + Sync {
     /// The value of one key.
@@ -219,6 +226,20 @@ pub trait Snapshot: Send + Sync {
         reverse: bool,
         visit: Visitor,
     ) -> Result<(), EngineError>;
+    /// Like [`scan`](Self::scan), but it takes what it steps over from `skip_bytes`, and may stop once none are left.
+    fn scan_page(&self, prefix: &[u8], from: &[u8], _skip_bytes: &mut u64, visit: Visitor) -> Stop {
+        self.scan(prefix, from, visit).map(|()| None)
+    }
+    /// Likewise for [`scan_between`](Self::scan_between). If it stops before its first row, the same call on this snapshot gets further.
+    fn scan_page_between(
+        &self,
+        span: (&[u8], &[u8]),
+        reverse: bool,
+        _skip_bytes: &mut u64,
+        visit: Visitor,
+    ) -> Stop {
+        self.scan_between(span, reverse, visit).map(|()| None)
+    }
     /// How many keys start with `prefix`, if that is known without reading them.
     fn count(&self, _prefix: &[u8]) -> Option<usize> {
         None

@@ -1,5 +1,6 @@
 //! Batches that are held in memory, and read as if they had been written over a snapshot.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::RwLock;
 
-use super::{Batch, EngineError, Snapshot, Visitor, Write};
+use super::{Batch, EngineError, Snapshot, Stop, Visitor, Write};
 
 /// It only grows, and keeps every version of a key. So a snapshot of it is a count of writes.
 pub(super) struct Overlay {
@@ -169,6 +170,26 @@ impl Snapshot for Overlaid {
         self.merge((span, reverse), visit, |it| {
             self.overlay.base.scan_between((start, end), reverse, it)
         })
+    }
+
+    fn scan_page(&self, prefix: &[u8], from: &[u8], skip_bytes: &mut u64, visit: Visitor) -> Stop {
+        let (stop, mut has_ended) = (OnceCell::<Vec<u8>>::new(), false);
+        // The written keys from where the base has stopped are for the next page.
+        let mut before_stop = |key: &[u8], value: &[u8]| {
+            if stop.get().is_some_and(|stop| key >= &stop[..]) {
+                return ControlFlow::Break(());
+            }
+            let flow = visit(key, value);
+            has_ended = flow.is_break();
+            flow
+        };
+        self.merge_prefix((prefix, from), &mut before_stop, |it| {
+            if let Some(key) = self.overlay.base.scan_page(prefix, from, skip_bytes, it)? {
+                stop.get_or_init(|| key);
+            }
+            Ok(())
+        })?;
+        Ok(stop.into_inner().filter(|_| !has_ended))
     }
 
     fn waits_for_disk(&self) -> bool {

@@ -29,6 +29,9 @@ pub struct Scan<'a> {
     pub span: (&'a [u8], &'a [u8]),
     pub reverse: bool,
     pub visit: &'a mut dyn FnMut(&[u8]) -> ControlFlow<()>,
+    /// What it may still step over, and whether it has stopped among deleted keys.
+    pub skip_bytes: &'a mut u64,
+    pub has_stopped: &'a mut bool,
 }
 
 impl<'a> Scan<'a> {
@@ -46,14 +49,20 @@ impl<'a> Scan<'a> {
         let mut buffer = Vec::new();
         loop {
             let (mut cluster, mut flow) = (None, ControlFlow::Continue(()));
-            self.rows.scan_between((&from, &to), self.reverse, &mut |found, value| {
-                cluster = cluster_of(&found[stored.len()..]);
-                if cluster.is_some() {
-                    return ControlFlow::Break(());
-                }
-                flow = (self.visit)(self.layout.row(found, value, &mut buffer));
-                flow
-            })?;
+            let Scan { rows, layout, reverse, visit, skip_bytes, .. } = self;
+            let stop =
+                rows.scan_page_between((&from, &to), *reverse, skip_bytes, &mut |found, value| {
+                    cluster = cluster_of(&found[stored.len()..]);
+                    if cluster.is_some() {
+                        return ControlFlow::Break(());
+                    }
+                    flow = visit(layout.row(found, value, &mut buffer));
+                    flow
+                })?;
+            if stop.is_some() {
+                *self.has_stopped = true;
+                return Ok(ControlFlow::Break(()));
+            }
             let Some(cluster) = cluster else { return Ok(flow) };
             let long_at = key.len() + cluster.len() - stored.len() - KEPT_BYTES;
             if self.cluster(&cluster, long_at)?.is_break() {

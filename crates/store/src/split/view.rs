@@ -9,7 +9,7 @@ use std::sync::Arc;
 use weir_planted::Bug;
 
 use super::Inheritance;
-use crate::engine::{EngineError, Snapshot, Visitor};
+use crate::engine::{EngineError, Snapshot, Stop, Visitor};
 use crate::{Bucket, keys};
 
 /// After so many rows of one list of another heir, the rest of it is passed by a seek. It may have millions.
@@ -71,14 +71,35 @@ impl Snapshot for View {
     }
 
     fn scan(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError> {
+        self.scan_page(prefix, from, &mut { u64::MAX }, visit).map(drop)
+    }
+
+    fn scan_page(&self, prefix: &[u8], from: &[u8], skip_bytes: &mut u64, visit: Visitor) -> Stop {
         let Some((heir, parent)) = self.buckets(prefix) else {
-            return self.disk.scan(prefix, from, visit);
+            return self.disk.scan_page(prefix, from, skip_bytes, visit);
         };
         let (prefix, mut from) = (keys::in_bucket(prefix, parent), keys::in_bucket(from, parent));
-        while let Some(list) = Self::sift(heir, visit, |it| self.disk.scan(&prefix, &from, it))? {
+        let mut stop = None;
+        while let Some(list) = Self::sift(heir, visit, |it| {
+            self.disk.scan_page(&prefix, &from, skip_bytes, it).map(|key| stop = key)
+        })? {
             from = keys::past(&list);
         }
-        Ok(())
+        Ok(stop.map(|key| keys::in_bucket(&key, heir)))
+    }
+
+    fn scan_page_between(
+        &self,
+        span: (&[u8], &[u8]),
+        reverse: bool,
+        skip_bytes: &mut u64,
+        visit: Visitor,
+    ) -> Stop {
+        match self.buckets(span.0) {
+            None => self.disk.scan_page_between(span, reverse, skip_bytes, visit),
+            // It could stop after only other heirs' rows, and then would get no further the next time.
+            Some(_) => self.scan_between(span, reverse, visit).map(|()| None),
+        }
     }
 
     fn scan_between(

@@ -91,6 +91,20 @@ pub(crate) fn random_row(random: &mut StdRng, id: i64) -> Row {
     [Value::Int(id.pow(5)), name, score].into_iter().collect()
 }
 
+/// What an `engine` has now, as a store of all of so many `shards`.
+pub(super) fn version_of(engine: &dyn Engine, schema: &Arc<Schema>, shards: u16) -> Version {
+    Version {
+        placement: Arc::default(),
+        rows: engine.snapshot(),
+        schema: schema.clone(),
+        shard_count: shards,
+        is_dividing: false,
+        shards: (0..shards).map(ShardId).collect(),
+        debts: Arc::default(),
+        backfilling: Vec::new(),
+    }
+}
+
 /// All of a range, a prefix at a time, with the shards merged as a client merges them.
 fn read(version: &Version, layout: &Layout, mut range: Range) -> Vec<Row> {
     let mut rows = Vec::new();
@@ -135,16 +149,7 @@ pub fn compare(engine: &dyn Engine) {
     }
     let gone = Vec::from_iter(rows.extract_if(.., |_| random.random_bool(0.2)));
     gone.iter().for_each(|row| write(row, false));
-    let version = Version {
-        placement: Arc::default(),
-        rows: engine.snapshot(),
-        schema: schema.clone(),
-        shard_count: SHARDS,
-        is_dividing: false,
-        shards: (0..SHARDS).map(ShardId).collect(),
-        debts: Arc::default(),
-        backfilling: Vec::new(),
-    };
+    let version = version_of(engine, &schema, SHARDS);
 
     let (mut found, all) = (0, [rows.clone(), gone].concat());
     for index in indexes().iter().cycle().take(1200) {
