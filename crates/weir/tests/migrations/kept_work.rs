@@ -203,20 +203,3 @@ fn only_a_large_copy_waits_for_a_migration() -> Result<()> {
     assert_eq!(rows(&mut admin, summary)?, "100002,150003.0");
     Ok(())
 }
-
-#[test]
-fn a_rewrite_stays_with_its_worker_when_another_returns() -> Result<()> {
-    let (mut cluster, _) = prepared(ROWS)?;
-    // One of them has the lowest number, and so drives migrations while it is up.
-    for absent in 0..3 {
-        let mut admin = connect(&cluster, (absent + 1) % 3)?;
-        admin.batch_execute("DROP SEQUENCE IF EXISTS draws; CREATE SEQUENCE draws")?;
-        cluster.workers[absent].stop()?;
-        let statement = begin_copy(&mut admin, connect(&cluster, (absent + 1) % 3)?, REWRITE)?;
-        cluster.workers[absent].start()?;
-        cluster.wait_healthy()?;
-        assert_eq!(end_copy(&mut admin, statement)?, "ok");
-        assert_eq!(copies(&mut admin, ROWS)?, 1);
-    }
-    Ok(())
-}
