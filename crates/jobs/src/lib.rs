@@ -164,13 +164,16 @@ impl Migrations {
             let contention = &mut transaction.contention();
             let (mut steps_back, mut spares) = (0, Vec::new());
             let outcome = loop {
+                let listed = Vec::from_iter(spares.iter().map(|hold: &commit::Hold| hold.id));
                 let held = (&mut locks, &mut *contention, &mut spares);
-                let outcome = this.run_transaction(&draft, &mut transaction, held, &guard).await;
+                let run = this.run_transaction(&draft, &mut transaction, held, &guard);
+                let outcome = Box::pin(this.cancelled_with(listed, &guard, run)).await;
                 contention.release();
                 let Err(error) = outcome else { break outcome };
                 let staged = (&draft, &transaction);
                 let again = this.restage_after((error, steps_back), staged, &mut locks, &guard);
-                match Box::pin(again).await {
+                let listed = Vec::from_iter(spares.iter().map(|hold| hold.id));
+                match Box::pin(this.cancelled_with(listed, &guard, again)).await {
                     Ok(next) => (draft, steps_back) = (next, steps_back + 1),
                     Err(error) => break Err(error),
                 }

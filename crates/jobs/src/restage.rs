@@ -6,6 +6,7 @@
 //! only if its client cannot tell.
 
 use tokio::time::{Instant, sleep};
+use weir_cluster::MigrationId;
 use weir_plan::ObjectId;
 use weir_txn::commit::Committing;
 use weir_txn::follow::harmless;
@@ -20,6 +21,32 @@ use crate::commit::HEAD_START;
 const MAX_STEPS_BACK: u32 = 8;
 
 impl Migrations {
+    /// Does `work` for a transaction that is still `listed` as some migrations that have stepped back. To cancel one cancels it.
+    pub(crate) async fn cancelled_with<T>(
+        &self,
+        listed: Vec<MigrationId>,
+        guard: &Guard,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let relay = async {
+            let mut step = self.0.stream.head();
+            while !listed.is_empty() {
+                let mut reasons = listed.iter().filter_map(|&id| step.state.abort_reason(id));
+                if reasons.any(|it| it.code == SqlState::QUERY_CANCELED) {
+                    guard.interrupt.cancel();
+                    break;
+                }
+                step = self.0.stream.wait_for(step.position.next()).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            never = relay => never,
+            outcome = work => outcome,
+        }
+    }
+
     /// A new draft of the statements of `staged`, if `error` is a deadlock that has voided their migration. Otherwise,
     /// or if they would not come to the same, it gives that error. They have stepped back so many times `earlier`.
     pub(crate) async fn restage_after(
@@ -47,6 +74,7 @@ impl Migrations {
             for request in staged.requests() {
                 draft = match self.extend(&mut draft, request, transaction.now(), guard).await {
                     Ok((next, _)) if next.fill().is_none() => next,
+                    Err(stop) if stop.code == SqlState::QUERY_CANCELED => return Err(stop),
                     _ => return guard.check().and(Err(error)),
                 };
             }

@@ -79,6 +79,31 @@ fn one_that_steps_back_keeps_its_indexes() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn one_that_has_stepped_back_can_be_cancelled() -> Result<()> {
+    let (cluster, mut admin) = prepared(ROWS)?;
+    admin.batch_execute("CREATE TABLE versions (id int PRIMARY KEY)")?;
+    let change = "BEGIN; ALTER TABLE t ADD CHECK (a < 99), ADD CONSTRAINT one UNIQUE (b);
+        INSERT INTO versions VALUES (1); COMMIT";
+    let (id, _, statement) = stalled(&cluster, change)?;
+    let mut other = connect(&cluster, 2)?;
+    other.batch_execute("BEGIN; UPDATE t SET a = 1 WHERE id = 1")?;
+    let (keep, kept) = std::sync::mpsc::channel();
+    let altered = until_blocked(&cluster, move || {
+        let outcome = codes(&mut other, "ALTER TABLE t ALTER a SET DEFAULT 1");
+        keep.send(other).unwrap();
+        outcome
+    })?;
+    admin.batch_execute(UNPACED)?;
+    assert_eq!(altered.join().unwrap(), "ok");
+    let _still_open = kept.recv()?;
+    admin.batch_execute(&format!("CALL weir_cancel_migration({id})"))?;
+    assert_eq!(statement.join().unwrap(), "57014");
+    await_no_migration(&mut admin)?;
+    assert_eq!(rows(&mut admin, INDEXES)?, "t_pkey");
+    Ok(())
+}
+
 /// Each copy draws once for each row.
 const REWRITE: &str = "ALTER TABLE t ALTER a TYPE numeric USING a + 0 * nextval('draws')";
 
