@@ -45,6 +45,7 @@ The first design for serving views ended after `3a4b18c`, whose `ARCHITECTURE.md
 - [telling-a-copy](telling-a-copy.md): a file that holds its own time of creation shows that a folder is a copy.
 - [vouching-for-the-last-writes](vouching-for-the-last-writes.md): voters on empty or copied folders go on only if workers have kept running or stopped cleanly.
 - [what-no-node-can-tell](what-no-node-can-tell.md): six limits that no fix removes, each with its argument.
+- [proof-or-force](proof-or-force.md): one function says whether the voters have lost nothing, and without proof they wait.
 
 ## The store
 
@@ -68,6 +69,9 @@ The first design for serving views ended after `3a4b18c`, whose `ARCHITECTURE.md
 - [large-updates](large-updates.md): an `UPDATE` or a `DELETE` of millions of rows is staged as a load is.
 - [compaction](compaction.md): why RocksDB rewrote indexes that nobody wrote, and the settings that were tried.
 - [what-rocksdb-really-does](what-rocksdb-really-does.md): it counts the entries of only some files, tells no listener of some compactions, and never forgets an error.
+- [deliveries-beside-the-stream](deliveries-beside-the-stream.md): files are ingested while the store goes on applying the log.
+- [ending-among-deleted-keys](ending-among-deleted-keys.md): a page can end in a long run of deleted keys.
+- [salvage-decides](salvage-decides.md): `weir salvage` chooses its sources, and says what it has proved.
 
 ## Dataflow and views
 
@@ -166,6 +170,8 @@ The first design for serving views ended after `3a4b18c`, whose `ARCHITECTURE.md
 - [admitting-statements](admitting-statements.md): one place checks a statement's session, binding and privileges, for every path.
 - [locks-after-an-election](locks-after-an-election.md): whom a new leader waits for.
 - [consumers-before-producers](consumers-before-producers.md): a serializable `SKIP LOCKED` that comes up short is ordered before the inserts that it missed.
+- [floors-and-shortcuts](floors-and-shortcuts.md): one floor for each statement, and a batch takes only the shortcuts that its effects allow.
+- [long-queues](long-queues.md): locks cost no more than their queues are long.
 
 ## Migrations
 
@@ -178,6 +184,7 @@ The first design for serving views ended after `3a4b18c`, whose `ARCHITECTURE.md
 - [loads-larger-than-memory](loads-larger-than-memory.md): a `COPY` of any size stays atomic, and goes straight to its shards. **Partly superseded** by [sorted-files](sorted-files.md).
 - [checking-catalogs](checking-catalogs.md): one check of the whole catalog after each DDL statement, and how panics are contained.
 - [verifying-indexes](verifying-indexes.md): finding the indexes that 0.2 left different from their tables. **Partly superseded** by [verifying-before-serving](verifying-before-serving.md).
+- [migrations-keep-their-work](migrations-keep-their-work.md): a migration that steps back, or meets another change, does not read its table again.
 
 ## Running it
 
@@ -205,6 +212,7 @@ The first design for serving views ended after `3a4b18c`, whose `ARCHITECTURE.md
 - [collations-of-an-upstream](collations-of-an-upstream.md): what would go by a collation or a type that Weir lacks is refused, and whose default a literal has.
 - [upgrading-followed-tables](upgrading-followed-tables.md): followed tables are compared after the upgrade, and not copied. **Partly superseded** by [what-keeps-a-table-from-being-read](what-keeps-a-table-from-being-read.md).
 - [what-keeps-a-table-from-being-read](what-keeps-a-table-from-being-read.md): reads, backups and health share one test of a followed table, and an unverified one stops alone.
+- [one-history-of-an-upstream](one-history-of-an-upstream.md): a follower keeps to one history, and a cutover goes by an inventory.
 
 ## Speed
 

@@ -1,4 +1,4 @@
-# 20.1 Disks that returned with the only rows of a large `COPY` were emptied
+# Disks that returned with the only rows of a large `COPY` were emptied
 
 **Status:** fixed
 

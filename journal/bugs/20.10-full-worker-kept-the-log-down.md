@@ -1,4 +1,4 @@
-# 20.10 One worker with a full disk kept the log down after a reboot
+# One worker with a full disk kept the log down after a reboot
 
 **Status:** fixed
 

@@ -1,6 +1,6 @@
-# 20.11 Stores that were set aside a moment apart could not be gone back to
+# Stores that were set aside a moment apart could not be gone back to
 
-**Status:** fixed for workers that stop cleanly or keep running
+**Status:** partly fixed: for workers that stop cleanly or keep running
 
 **Found by** an independent test of the manual's recipes.
 

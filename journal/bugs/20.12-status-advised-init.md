@@ -1,4 +1,4 @@
-# 20.12 `weir status` advised `weir init` beside a worker that had every row
+# `weir status` advised `weir init` beside a worker that had every row
 
 **Status:** fixed
 

@@ -1,4 +1,4 @@
-# 20.2 One clean stop let voters on empty folders go on without the last writes
+# One clean stop let voters on empty folders go on without the last writes
 
 **Status:** fixed
 

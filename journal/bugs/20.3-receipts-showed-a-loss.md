@@ -1,4 +1,4 @@
-# 20.3 Voters logged that their disks had gone back, and went on
+# Voters logged that their disks had gone back, and went on
 
 **Status:** fixed
 

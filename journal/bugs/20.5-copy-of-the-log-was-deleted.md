@@ -1,4 +1,4 @@
-# 20.5 A returning worker deleted the only copy of a write
+# A returning worker deleted the only copy of a write
 
 **Status:** fixed
 

@@ -1,4 +1,4 @@
-# 20.7 SIGTERM voided a voter's receipt
+# SIGTERM voided a voter's receipt
 
 **Status:** fixed
 

@@ -1,4 +1,4 @@
-# 20.8 A worker that was slow or cut off was never replaced
+# A worker that was slow or cut off was never replaced
 
 **Status:** fixed
 

@@ -1,4 +1,4 @@
-# 20.9 `weir forget` did not end the wait
+# `weir forget` did not end the wait
 
 **Status:** fixed
 

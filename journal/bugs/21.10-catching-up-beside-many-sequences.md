@@ -1,5 +1,7 @@
 # A worker that caught up beside many sequences passed its memory
 
+**Status:** fixed
+
 **Found by** an independent test of crowds. With 2,500 sequences it took five times its `--memory`.
 
 **Cause.** Each draw copied the map of all sequences, and a worker made the states of a whole batch of entries before its window counted any.

@@ -1,5 +1,7 @@
 # One insert under very wide indexes stalled the leader
 
+**Status:** fixed
+
 **Found by** an independent test of migrations. A row of 8 MB under 20 indexes of 1,001 columns took the leader 12 s.
 
 **Cause.** The leader hashed every prefix of every key from its start, and nothing bounded columns, or keys times indexes.

@@ -1,5 +1,7 @@
 # A write waited for memory with its lock, for ever
 
+**Status:** fixed
+
 **Found by** an independent test of batches. A large `UPDATE` waited for memory that a load or a transaction held, and that waited for the `UPDATE`'s table. Staged updates also failed at once when several ran together.
 
 **Cause.** Any write that held no memory waited without a deadline, whatever locks it had. A staged one took no turn at all.

@@ -1,5 +1,7 @@
 # 300 indexes of one long row killed every worker
 
+**Status:** fixed
+
 **Found by** an independent test of migrations. Every worker passed three times its memory, and again after each restart.
 
 **Cause.** Indexes that are declared together share their pages, and a page had a copy of the row for each. A merge also held one long entry of each of 128 runs.

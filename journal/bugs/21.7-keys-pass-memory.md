@@ -1,5 +1,7 @@
 # The keys of a write or a rewrite passed a worker's memory
 
+**Status:** fixed
+
 **Found by** an independent test of migrations. One `ALTER` with a long default under a unique key killed each worker in turn. So did three plain writes to one worker.
 
 **Cause.** Rows can share a long value, but each key has a copy. Keys were charged a fixed size, and only after all had been made. A new index or default on a transaction's own rows, and the values of a foreign key's action, were not charged at all.

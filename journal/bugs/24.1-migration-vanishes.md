@@ -1,5 +1,7 @@
 # A migration vanished after its worker had restarted
 
+**Status:** fixed
+
 **Found by** an independent test of migrations. A `CREATE UNIQUE INDEX` went on after its client's worker was killed. A transaction then came to wait for it, the migration was gone, and a duplicate was accepted.
 
 **Cause.** The loser of a deadlock was aborted, and only a loop in its client's worker ran it again.

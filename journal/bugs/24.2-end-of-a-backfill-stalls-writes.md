@@ -1,5 +1,7 @@
 # The end of a backfill stalled all tables' writes
 
+**Status:** partly fixed. Large loads and very large entries are still ingested under the writer
+
 **Found by** an independent test with slow disks. With half a second for each sync, writes of another table waited for 7 s when an index was finished.
 
 **Cause.** The sorted files were flushed, synced and ingested while the store's writer was held, and all replicas did so together.

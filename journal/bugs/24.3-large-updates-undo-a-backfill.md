@@ -1,5 +1,7 @@
 # A large UPDATE in a transaction threw a finished backfill away
 
+**Status:** fixed
+
 **Found by** an independent test of migrations. `CREATE UNIQUE INDEX` began again after each `BEGIN; UPDATE ...; COMMIT`, and so never ended.
 
 **Cause.** The `UPDATE` waited for the migration with the writer's lock of its first try, or of its `Parse`. The publication needed that lock.

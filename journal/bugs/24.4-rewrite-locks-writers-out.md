@@ -1,5 +1,7 @@
 # A rewrite copied its table again with all writers locked out
 
+**Status:** fixed
+
 **Found by** an independent test of migrations. After one large `UPDATE` in a transaction, every `INSERT` waited for a whole second copy, at the backfill's rate.
 
 **Cause.** The `UPDATE` waited with a reader's lock, so the rewrite let it pass. Its rows were in no entry, so the copy was void, and every void copy was answered by locking first.

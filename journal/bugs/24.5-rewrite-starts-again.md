@@ -1,5 +1,7 @@
 # A load of another table, a temporary view or a learned read started a rewrite again
 
+**Status:** fixed
+
 **Found by** an independent test of migrations. The rewrite threw each finished copy away, or got `40001` in a transaction.
 
 **Cause.** Its edits were bound before the copy, and any change that met them failed it.

@@ -1,5 +1,7 @@
 # A long default or a costly predicate stopped other tables
 
+**Status:** fixed
+
 **Found by** an independent test of migrations. An index of a 4 MB default kept all workers busy long after it was cancelled. A costly `WHERE` beside an open load stopped every store.
 
 **Cause.** A page of a backfill counted only stored bytes, and a long key is stored short. The writer ran a load's predicates for each change, with no limit.

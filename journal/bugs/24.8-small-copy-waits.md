@@ -1,5 +1,7 @@
 # A COPY of one row waited for a whole migration
 
+**Status:** fixed
+
 **Found by** an independent test of migrations. An `INSERT` went on beside a rewrite, and a small `COPY` did not.
 
 **Cause.** Every `COPY` queued as a load does, before its size was known.

@@ -1,5 +1,7 @@
 # A new child table got 40P01 during its parent's rewrite
 
+**Status:** fixed
+
 **Found by** an independent test of migrations. `BEGIN; CREATE TABLE ... REFERENCES votes; COMMIT` failed at the end of the copy.
 
 **Cause.** The commit waited for the rewrite with a reader's lock that only its DDL had taken, and a transaction with any lock could not step back.

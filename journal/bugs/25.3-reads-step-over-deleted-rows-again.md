@@ -1,4 +1,4 @@
-# 25.3 Every read stepped over the rows that had left the front of an order
+# Every read stepped over the rows that had left the front of an order
 
 **Status:** fixed
 

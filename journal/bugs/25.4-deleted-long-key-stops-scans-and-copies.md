@@ -1,4 +1,4 @@
-# 25.4 After a long key was deleted, its shard could be neither scanned nor copied
+# After a long key was deleted, its shard could be neither scanned nor copied
 
 **Status:** fixed
 

@@ -22,7 +22,7 @@ The [known issues](../../docs/known-issues.md) list those that users can still m
 | [Tests, the build and the example](#tests-the-build-and-the-example) | 5 | 0 |
 
 A bug's number tells where it was found. Lists 1 to 6 were found at `22a265a`: 1 lost data, 2 gave wrong answers, 3 crashed a node or let someone in, 4 failed or starved migrations and views,
-5 stopped a cluster, and 6 broke other promises. List 16 was found in release 0.3 (`0aaccf10`). Most bugs without a number were found while others were being fixed.
+5 stopped a cluster, and 6 broke other promises. List 16 was found in release 0.3 (`0aaccf10`), and lists 19 to 25 in release 0.4 (`2a9adacc`). Most bugs without a number were found while others were being fixed.
 
 ## Found in 0.2
 

@@ -1,6 +1,6 @@
 # Workers that a restored log had forgotten served an old schema for an hour
 
-**Status:** fixed, unless most of the restored workers had since left the cluster
+**Status:** partly fixed: unless most of the restored workers had since left the cluster
 
 **Found by** a review of what release 0.4 had weakened. Release 0.3 refused such reads.
 

@@ -1,5 +1,7 @@
 # A rewrite started again when the lowest-numbered worker returned
 
+**Status:** partly fixed
+
 **Found by** reading the driver of migrations. The same reading showed that a silent worker's lock was taken away only once, so one that it posted again could outlive it.
 
 **Cause.** The lowest-numbered worker that was up ran every waiting statement. The job that ends a lock finished after one success.

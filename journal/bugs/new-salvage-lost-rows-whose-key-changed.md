@@ -1,6 +1,6 @@
 # The salvage recipe lost rows whose key the damaged write had changed
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by** an independent test of the operator's tools. After `UPDATE t SET id = id + 1000000` lost a chunk, the recipe left 447 rows missing and 428 there twice, and every command exited with 0.
 
