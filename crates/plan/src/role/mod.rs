@@ -184,9 +184,10 @@ impl Roles {
     /// `role`, `PUBLIC`, and every role that it is a member of, directly or not.
     pub fn memberships<'a>(&'a self, role: &'a Role) -> Vec<&'a Role> {
         let (mut found, mut visited) = (vec![role, &*self.0[&RoleId::PUBLIC]], 0);
+        let mut groups = BTreeSet::new();
         while let Some(&member) = found.get(visited) {
             for group in member.member_of.iter().filter_map(|&id| self.get(id)) {
-                if found.iter().all(|known| known.id != group.id) {
+                if group.id != role.id && group.id != RoleId::PUBLIC && groups.insert(group.id) {
                     found.push(group);
                 }
             }
@@ -201,6 +202,16 @@ impl Roles {
             it.id == other || other.monitor_name().is_some() && it.member_of.contains(&other)
         };
         role.superuser || self.memberships(role).iter().any(has)
+    }
+
+    /// All those that a `role` which is no superuser [acts for](Self::acts_for).
+    pub fn acted_for(&self, role: &Role) -> BTreeSet<RoleId> {
+        let mut all = BTreeSet::new();
+        for member in self.memberships(role) {
+            all.insert(member.id);
+            all.extend(member.member_of.iter().filter(|it| it.monitor_name().is_some()));
+        }
+        all
     }
 
     /// Whether `role` may see what the cluster and every session are doing, though not the rows that it may not read.
@@ -262,5 +273,22 @@ impl Catalog {
         let owner = self.namespaces().owner_of(namespace);
         let holds = |it: &Role| it.id == owner || namespace.grants.contains(&(it.id, privilege));
         role.superuser || self.roles().memberships(role).into_iter().any(holds)
+    }
+}
+
+#[test]
+fn a_member_of_very_many_roles_finds_each_once() {
+    let (mut roles, groups) = (Roles::default(), (100_000..300_000).map(RoleId));
+    let (member, stranger, monitor) = (RoleId(99_998), RoleId(99_999), RoleId::MONITORS[0].0);
+    for id in groups.clone() {
+        let member_of = [RoleId(100_000), member, monitor].into();
+        roles.0.insert(id, Arc::new(Role { member_of, ..Role::new(id, "group") }));
+    }
+    let role = Arc::new(Role { member_of: groups.collect(), ..Role::new(member, "member") });
+    roles.0.insert(member, role.clone());
+    assert_eq!(roles.memberships(&role).len(), 200_002);
+    let own = roles.acted_for(&role);
+    for id in [member, stranger, monitor, RoleId(200_000), RoleId::PUBLIC, RoleId::ROOT] {
+        assert_eq!(own.contains(&id), roles.acts_for(&role, id), "{id:?}");
     }
 }

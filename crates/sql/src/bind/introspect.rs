@@ -386,7 +386,9 @@ impl Binder<'_> {
         let (ty, answers): (_, Vec<(Value, bool)>) = match name {
             "pg_has_role" => {
                 let all = roles.iter().map(|it| (it.id, &*it.name)).chain(RoleId::MONITORS);
-                let all = all.map(|(id, name)| (key(id.0, name), roles.acts_for(role, id)));
+                let own = roles.acted_for(role);
+                let all =
+                    all.map(|(id, name)| (key(id.0, name), role.superuser || own.contains(&id)));
                 (by.clone(), all.collect())
             }
             "has_database_privilege" => {
