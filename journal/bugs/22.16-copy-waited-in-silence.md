@@ -12,4 +12,4 @@
 
 **Left.** The wait itself. A copy of the subscription's slot with a plain snapshot would need none, but misses the earlier changes of a transaction that was open when its table was published. That was not tried.
 
-**Test.** `a_copy_says_which_transaction_it_waits_for` in `crates/weir/tests/upstream/history.rs`.
+**Test.** `a_copy_says_which_transaction_it_waits_for` in `crates/weir/tests/upstream/history.rs`. `tests/known-bugs/copy_waits_for_another_database.py` shows the wait, and is expected to fail.
