@@ -18,7 +18,7 @@ use crate::limits::{INDEX_INTERVAL, MAX_MEND_PAUSE};
 use crate::publication::{self, BusyTables, Extent};
 use crate::term::{Haste, Term};
 use crate::wire::Connection;
-use crate::{POSTPONED, altered, is_interruption, is_passing, letters, mirror, watchdog};
+use crate::{POSTPONED, altered, is_interruption, is_passing, mirror, watchdog};
 
 /// Changes with whatever `dependents.sql` reads, and [`DIGEST`] does not.
 const MORE_DIGEST: &str = "SELECT concat(count(*), ' ', sum(hashtextextended(xmin::text, 0))) FROM (
@@ -33,7 +33,7 @@ pub async fn follow(term: Term) -> Result<Infallible> {
     let (mut connection, mut seen) = (term.connect_impatiently().await?, None);
     // Each try at a table that is in use holds up its other users for a moment, so tries get rarer.
     let (mut mend_at, mut pause) = (None, INDEX_INTERVAL);
-    let (mut busy, mut seen_defaults, mut searched) = (BusyTables::default(), None, None);
+    let (mut busy, mut seen_defaults) = (BusyTables::default(), None);
     loop {
         sleep(INDEX_INTERVAL).await;
         let state = term.gateway.stream().head().state.clone();
@@ -55,9 +55,6 @@ pub async fn follow(term: Term) -> Result<Infallible> {
             let failures = refresh(&term, &mut connection).await?;
             seen = schemas.filter(|_| failures.iter().all(|(_, error)| error.code != POSTPONED));
         }
-        if searched != Some(catalog.version()) && search_for_letters(&term).await {
-            searched = Some(catalog.version());
-        }
         if mend_at.take_if(|due| *due <= Instant::now()).is_some() {
             let shapes = catalog.followed_by(term.id).flat_map(|(_, mark)| Shape::of(mark));
             let roots = Vec::from_iter(shapes.filter(Shape::is_listed_needlessly).map(|it| it.oid));
@@ -71,17 +68,6 @@ pub async fn follow(term: Term) -> Result<Infallible> {
             pause = if is_done { INDEX_INTERVAL } else { (2 * pause).min(MAX_MEND_PAUSE) };
         }
     }
-}
-
-/// Searches the tables that need it for [letters], and says whether none is worth another try.
-async fn search_for_letters(term: &Term) -> bool {
-    let (state, mut is_done) = (term.gateway.stream().head().state.clone(), true);
-    for (_, mark) in state.catalog.followed_by(term.id) {
-        let Ok(shape) = Shape::of(mark) else { continue };
-        let outcome = letters::search_old_rows(term, &shape, &Dependents::of(mark)).await;
-        is_done &= !outcome.is_err_and(|it| is_interruption(&it));
-    }
-    is_done
 }
 
 /// Brings every table that is not being copied up to date. Gives those for which that has failed, with the reasons.
@@ -129,8 +115,6 @@ async fn refresh_table(term: &Term, mark: &Followed, connection: &mut Connection
         fetched => Dependents {
             positions: old.positions.clone(),
             has_last_commits: old.has_last_commits,
-            lettered: old.lettered.clone(),
-            letters_sought: old.letters_sought.clone(),
             comparison_failure: old.comparison_failure.clone(),
             ..fetched?
         },

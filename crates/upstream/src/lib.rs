@@ -21,7 +21,6 @@ mod enums;
 mod follow;
 mod history;
 mod indexes;
-mod letters;
 mod limits;
 mod marks;
 mod mirror;

@@ -19,7 +19,7 @@ use crate::editor::Editor;
 use crate::indexes::has_index;
 use crate::limits::{LOCK_WAIT, SHAPES_PER_ENTRY};
 use crate::term::{Haste, Term};
-use crate::{letters, unfit};
+use crate::unfit;
 
 /// The mark for text under `locale`. One that has not been recorded may be any.
 fn of_locale(locale: Option<&Locale>, is_default: bool) -> Option<Arc<Foreign>> {
@@ -73,19 +73,14 @@ fn marked(old: &Table, shape: &Shape, asks_for_c: bool) -> Table {
         }
     }
     table.default_collation = default_of(shape);
-    let dependents = old.followed.as_deref().map(Dependents::of).unwrap_or_default();
-    for column in shape.columns.iter().filter(|it| letters::are_in(it, shape, &dependents)) {
-        mark_letters(&mut table, column, shape);
-    }
     if old.default_collation.encoding == Encoding::GivenUp {
         table.default_collation.encoding = Encoding::GivenUp;
     }
-    table.row_security =
-        match shape.row_security.unwrap_or_else(|| recorded_row_security(&dependents)) {
-            RowSecurity::Off => RowSecurity::Off,
-            _ if old.row_security == RowSecurity::GivenUp => RowSecurity::GivenUp,
-            theirs => theirs,
-        };
+    table.row_security = match shape.row_security.unwrap_or_else(|| recorded_row_security(old)) {
+        RowSecurity::Off => RowSecurity::Off,
+        _ if old.row_security == RowSecurity::GivenUp => RowSecurity::GivenUp,
+        theirs => theirs,
+    };
     if asks_for_c {
         table.forget_collations();
     }
@@ -93,41 +88,10 @@ fn marked(old: &Table, shape: &Shape, asks_for_c: bool) -> Table {
 }
 
 /// That of a table whose shape does not tell.
-fn recorded_row_security(dependents: &Dependents) -> RowSecurity {
-    let is_policy = |it: &String| it.starts_with("policy ") || it == "row security";
-    if dependents.left_behind.iter().any(is_policy) {
-        RowSecurity::Forced
-    } else {
-        RowSecurity::Off
-    }
-}
-
-/// Whether a value of `ty` may have letters beyond ASCII.
-pub fn may_hold_text(ty: &Type) -> bool {
-    ty.any_scalar(&|ty| {
-        ty.is_collatable() || matches!(ty, Type::Json | Type::Jsonb | Type::Hstore | Type::Enum(_))
-    })
-}
-
-/// Marks a `column` that has [letters] whose cases differ. Only plain text has a collation of its own for that.
-fn mark_letters(table: &mut Table, column: &ColumnShape, shape: &Shape) {
-    let lacking = |locale: &Option<Locale>, is_default| {
-        let locale = locale.clone().filter(|it| !it.has_ascii_cases)?;
-        of_locale(Some(&Locale { has_known_cases: false, ..locale }), is_default)
-    };
-    let Some(own) = table.column_named(&column.name).map(|it| &mut table.columns[it]) else {
-        return;
-    };
-    let is_text = own.ty.element().unwrap_or(&own.ty).is_collatable() && !column.becomes_text();
-    if is_text && column.collation.is_some() {
-        own.foreign = lacking(&column.locale, false).or(own.foreign.take());
-    } else if is_text {
-        own.foreign = lacking(&shape.locale, true).or(own.foreign.take());
-    }
-    if !is_text || column.is_citext() {
-        let default = &mut table.default_collation.foreign;
-        *default = lacking(&shape.locale, true).or(default.take());
-    }
+fn recorded_row_security(table: &Table) -> RowSecurity {
+    let things = table.followed.iter().flat_map(|it| Dependents::of(it).left_behind);
+    let mut kinds = things.map(|it| it.starts_with("policy ") || it == "row security");
+    if kinds.any(|it| it) { RowSecurity::Forced } else { RowSecurity::Off }
 }
 
 /// `table` with other marks, if it is to have those in `state`.

@@ -175,12 +175,7 @@ pub fn rebuild(
         subscription: id,
         name,
         shape: shape.proved().encode(),
-        // Its copy will search every row.
-        dependents: Dependents {
-            letters_sought: shape.other_letters.clone(),
-            ..dependents.clone()
-        }
-        .encode(),
+        dependents: dependents.encode(),
     };
     editor.mark(&*editor.table(shape)?, Some(mark));
     enums::drop_replaced(editor);

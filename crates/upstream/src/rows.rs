@@ -8,7 +8,6 @@ use weir_txn::Gateway;
 use weir_types::{Error, PackedRow, Result, SqlState, Type, Value, fuel, utf8};
 
 use crate::catalog::LEAVE_OUT;
-use crate::letters::Finder;
 use crate::unfit;
 
 /// Reads the values of one table, and adds those that the upstream does not send.
@@ -22,17 +21,10 @@ pub struct RowMaker {
     row_id: Option<usize>,
     /// It begins with the time and 64 random bits, so no row has it or any of the next few million.
     next_id: u128,
-    /// It is shown each value that is read.
-    pub letters: Arc<Finder>,
 }
 
 impl RowMaker {
-    pub fn new(
-        table: &Arc<Table>,
-        catalog: &Catalog,
-        gateway: &Gateway,
-        letters: Arc<Finder>,
-    ) -> RowMaker {
+    pub fn new(table: &Arc<Table>, catalog: &Catalog, gateway: &Gateway) -> RowMaker {
         let current = &mut |ty: &Type| match ty {
             Type::Enum(of) if let Some(now) = catalog.enum_type(of.id) => now.ty(),
             other => other.clone(),
@@ -41,7 +33,6 @@ impl RowMaker {
         generated.sort_by_key(|&column| table.columns[column].hidden);
         RowMaker {
             table: table.clone(),
-            letters,
             types: table.columns.iter().map(|column| column.ty.map_scalars(current)).collect(),
             generated,
             indexes: catalog.indexes_of(table.id).to_vec(),
@@ -59,7 +50,6 @@ impl RowMaker {
     pub fn read(&self, column: usize, text: Option<&[u8]>) -> Result<Value> {
         let Some(text) = text else { return Ok(Value::Null) };
         utf8(text)
-            .inspect(|text| self.letters.search(&self.table.columns[column].name, text))
             .and_then(|text| self.check_padding(column, text))
             .and_then(|text| Value::parse_text(&self.types[column], text))
             .map_err(|it| self.blame(column, it))

@@ -72,11 +72,6 @@ impl Ctype {
     }
 }
 
-/// The capital of `c`, as `upper` gives it.
-pub fn upper_case(c: char) -> char {
-    Ctype::Unicode.upper(c)
-}
-
 fn map(text: &str, f: impl FnMut(char) -> char) -> String {
     fuel::count(CASE_FUEL * text.len() as u64);
     text.chars().map(f).collect()

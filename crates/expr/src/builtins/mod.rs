@@ -49,7 +49,6 @@ use weir_types::{Error, Inet, Interval, Json, Numeric, Result, SequenceId, SqlSt
 use crate::Context;
 use crate::function::{Builtin, lenient, volatile};
 pub(crate) use ctype::Ctype;
-pub use ctype::upper_case;
 pub(crate) use datetime::wraps_around;
 pub(crate) use dimensions::{accumulate_arrays, as_lists};
 pub use encoding::TextUse;

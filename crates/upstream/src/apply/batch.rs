@@ -16,7 +16,6 @@ use super::feed::{Event, Published};
 use super::overlay::{Edit, Overlay};
 use super::tables::{Mirrored, Tables};
 use super::{DIVERGED, diverged, generated};
-use crate::catalog::Dependents;
 use crate::is_passing;
 use crate::limits::{BYTE_FUEL, LOOKAHEAD_ROWS, batch_bytes};
 use crate::wire::Connection;
@@ -41,8 +40,6 @@ pub struct Progress {
     pub position: UpstreamPosition,
     /// Whether the next event is a `TRUNCATE`.
     pub meets_truncate: bool,
-    /// The tables with the columns that are to be marked for their [letters](crate::letters) first.
-    pub lettered: Vec<(Arc<Mirrored>, Vec<i16>)>,
 }
 
 /// An edit, with the number of its overlay. A change that no table takes has none.
@@ -73,8 +70,7 @@ impl<'a> Batch<'a> {
         position: UpstreamPosition,
         upstream: &mut Connection,
     ) -> Result<(Vec<Change>, Progress)> {
-        let mut progress =
-            Progress { events: 0, position, meets_truncate: false, lettered: Vec::new() };
+        let mut progress = Progress { events: 0, position, meets_truncate: false };
         while progress.events < events.len() && self.take_some(events, &mut progress).await? {}
         let (state, mut all, mut bytes) = (&self.step.state, Vec::new(), 0);
         self.overlays.sort_by_key(|(overlay, _)| overlay.bytes);
@@ -86,14 +82,6 @@ impl<'a> Batch<'a> {
                 changed_at.filter(|&commit| commit >= progress.position.lsn)
             {
                 self.tables.hide_until(&name, Lsn(commit + 1), None);
-            }
-            let mut columns = overlay.maker.letters.found(&overlay.mirrored.shape);
-            if let Some(mark) =
-                overlay.maker.table.followed.as_ref().filter(|_| !columns.is_empty())
-            {
-                let known = Dependents::of(mark).lettered;
-                columns.retain(|it| !known.contains(it));
-                progress.lettered.push((overlay.mirrored.clone(), columns));
             }
             bytes += overlay.bytes;
             let (mut changes, size) =

@@ -42,7 +42,7 @@ use crate::limits::{
     RETRY_PAUSE, ROUND_INTERVAL, ROUNDS_PER_PROBE, batch_bytes,
 };
 use crate::term::Term;
-use crate::{Waiter, history, letters, upgrade};
+use crate::{Waiter, history, upgrade};
 
 /// The code of an error which says that a table's rows may differ from the upstream's. A copy mends that.
 const DIVERGED: SqlState = SqlState::INTERNAL_ERROR;
@@ -225,10 +225,6 @@ impl Applier {
                 &mut self.prober.connection,
             )
             .await?;
-
-        for (mirrored, columns) in &progress.lettered {
-            letters::record(&self.term, &mirrored.shape, columns).await?;
-        }
 
         // A worker of release 0.3 serves unverified rows as soon as they are fresh.
         let is_proved = step.state.format.0 >= FORMAT_AFTER_0_3

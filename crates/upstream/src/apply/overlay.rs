@@ -16,7 +16,6 @@ use super::feed::{Published, Relation, SentColumn};
 use super::tables::Mirrored;
 use super::{diverged, layout};
 use crate::catalog::{Doubt, Identity, Shape};
-use crate::letters::Finder;
 use crate::limits::{CHANGE_BYTES, SEARCHED_BATCHES, batch_bytes};
 use crate::mirror::identity_index;
 use crate::rows::RowMaker;
@@ -115,7 +114,7 @@ impl Overlay {
         Ok(Overlay {
             given: given.filter_map(|it| table.column_named(&it.name)).collect(),
             mirrored: mirrored.clone(),
-            maker: RowMaker::new(table, catalog, gateway, Finder::new(shape).into()),
+            maker: RowMaker::new(table, catalog, gateway),
             primary: primary.clone(),
             finder: finder.clone(),
             order: RowOrder::of(finder, catalog),

@@ -1,6 +1,6 @@
 //! The rest of an upstream table's definition. No answer depends on it, so it may lag behind the rows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -30,12 +30,6 @@ pub struct Dependents {
     /// Whether the subscription had all of the upstream's commits when those were read.
     #[serde(default, skip_serializing_if = "is_default")]
     pub has_last_commits: bool,
-    /// The numbers of the columns that have had any of its [other letters](crate::letters).
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub lettered: BTreeSet<i16>,
-    /// The letters that all its rows have been searched for.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub letters_sought: String,
     /// Why its rows could not be compared, as [`weir_cluster::Verification`] reads it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub comparison_failure: Option<Error>,

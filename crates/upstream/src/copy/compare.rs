@@ -13,6 +13,7 @@ use super::Copier;
 use crate::catalog::{LEAVE_OUT, Shape, quoted};
 use crate::limits::BYTE_FUEL;
 use crate::query::LocalSnapshot;
+use crate::rows::RowMaker;
 
 impl Copier {
     /// Whether the table of `shape` has the same rows at the upstream's snapshot as at the `local` one.
@@ -25,7 +26,7 @@ impl Copier {
 
         // The rows come in any order, so their hashes are added up.
         let (batches, mut arriving) = mpsc::channel(2);
-        let maker = job.maker(&self.term.gateway);
+        let maker = RowMaker::new(&job.table, &job.step.state.catalog, &self.term.gateway);
         let hash = |row: &[Value]| {
             let texts = job.columns.iter().zip(row).map(|(&column, it)| maker.print(column, it));
             let texts = texts.collect_vec();

@@ -18,7 +18,6 @@ use weir_cluster::{ApplierCommand, SubscriptionCommand, Unreadable, UnreadableTa
 use weir_jobs::Load;
 use weir_log::Step;
 use weir_plan::{LockMode, ObjectId, Relations, Table};
-use weir_txn::Gateway;
 use weir_txn::follow::{self, concurrent_change, in_doubt};
 use weir_txn::interrupt::Guard;
 use weir_txn::relation_locks::RelationLocks;
@@ -29,7 +28,6 @@ use weir_types::{Change, Error, Lease, Result, SqlState};
 use crate::apply::check_confirmable;
 use crate::catalog::{Dependents, Shape, check_names, literals, qualified, quoted};
 use crate::editor::Editor;
-use crate::letters::{self, Finder};
 use crate::limits::{
     BATCHES_HELD, CHANGE_BYTES, LOCK_WAIT, MIN_STAGED_BYTES, PROGRESS_INTERVAL, RANGE_PAGES,
     batch_bytes, copy_connections,
@@ -63,7 +61,6 @@ struct Job {
     /// The table's column for each that the queries give.
     columns: Vec<usize>,
     source: Source,
-    letters: Arc<Finder>,
 }
 
 /// The queries that give a table's rows, and their size.
@@ -249,14 +246,7 @@ impl Copier {
             .map(|it| table.column_named(&it.name))
             .collect::<Option<_>>()
             .ok_or_else(concurrent_change)?;
-        Ok(Job {
-            shape: shape.clone(),
-            table,
-            step,
-            columns,
-            source,
-            letters: Finder::new(shape).into(),
-        })
+        Ok(Job { shape: shape.clone(), table, step, columns, source })
     }
 
     async fn divide(&self, shape: &Shape, connection: &mut Connection) -> Result<Source> {
@@ -310,10 +300,7 @@ impl Copier {
     async fn copy_past_indexes(&self, mut job: Arc<Job>) -> Result<()> {
         let mut failed = Vec::new();
         loop {
-            let Err(mut error) = self.copy_table(job.clone()).await else {
-                return letters::record(&self.term, &job.shape, &job.letters.found(&job.shape))
-                    .await;
-            };
+            let Err(mut error) = self.copy_table(job.clone()).await else { return Ok(()) };
             if error.code == SqlState::UNIQUE_VIOLATION && job.shape.may_confuse_keys() {
                 return Err(unfit("two of its primary keys are equal by Weir's cases of citext")
                     .with_hint("Change or delete one of them at the upstream."));
@@ -366,7 +353,8 @@ impl Copier {
                 room = room.saturating_sub(message.body.len() + CHANGE_BYTES);
                 rows.extend((message.tag == DATA_ROW).then_some(message));
             }
-            let (job, maker) = (job.clone(), job.maker(gateway));
+            let (job, maker) =
+                (job.clone(), RowMaker::new(&job.table, &job.step.state.catalog, gateway));
             let changes = gateway.host().blocking(move || job.decode(maker, &rows)).await?;
             self.copied_rows.fetch_add(changes.len() as u64, Relaxed);
             if !changes.is_empty() {
@@ -440,10 +428,6 @@ impl Copier {
 }
 
 impl Job {
-    fn maker(&self, gateway: &Gateway) -> RowMaker {
-        RowMaker::new(&self.table, &self.step.state.catalog, gateway, self.letters.clone())
-    }
-
     /// Has its load refused if anybody has emptied or altered the table since.
     fn observed(&self) -> Observed {
         Observed {

@@ -94,31 +94,6 @@ fn what_goes_by_another_encoding_is_refused_until_that_is_given_up() {
     }
 }
 
-/// `ɤ` has had a capital since Unicode 16.
-#[test]
-fn a_letter_that_the_upstream_may_not_know_gets_its_cases_or_a_refusal() {
-    let mut pair = Pair::managing(
-        "CREATE TABLE t (id int PRIMARY KEY, a text, b text, c text, d jsonb); INSERT INTO t VALUES (1, 'ɤ', 'é', 'é')",
-    );
-    let is_known = pair.there("SELECT upper('ɤ') <> 'ɤ'") == "t";
-    for (change, value) in [
-        ("SELECT", "a"),
-        ("UPDATE t SET b = 'ɤ'", "b"),
-        ("ALTER TABLE t ADD e text DEFAULT 'ɤ'", "e"),
-        (r#"UPDATE t SET d = '{"k": "ɤ"}'"#, "d ->> 'k'"),
-    ] {
-        pair.there(change);
-        let sql = format!("SELECT upper({value}) FROM t");
-        pair.assert_same(&["t"]);
-        if is_known {
-            pair.assert_alike(&[&sql]);
-        } else {
-            pair.refused(&sql, "0A000");
-        }
-        pair.assert_alike(&["SELECT upper(c), a = 'ɤ' FROM t"]);
-    }
-}
-
 #[test]
 fn a_read_through_a_view_or_after_an_lsn_is_bound_to_the_upstreams_schema() {
     let mut pair = Pair::apart(

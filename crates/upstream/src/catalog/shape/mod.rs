@@ -18,8 +18,8 @@ use super::{
     UNCONVERTIBLE, about_locales, about_publications, check_publications, documents_of_all_tables,
     fill, is_default, qualified,
 };
+use crate::unfit;
 use crate::wire::Connection;
-use crate::{letters, unfit};
 
 /// The hint for a column that Weir cannot have.
 pub const LEAVE_OUT: &str =
@@ -85,9 +85,6 @@ pub struct Shape {
     pub encoding: Option<String>,
     #[serde(default)]
     pub row_security: Option<RowSecurity>,
-    /// The [letters](crate::letters) that have other cases there than here, in order.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub other_letters: String,
 }
 
 /// What a collation does, as far as Weir is concerned.
@@ -265,9 +262,8 @@ impl Shape {
                 (":object_names", include_str!("../object_names.sql")),
             ],
         );
-        let sql = about_publications(&sql, &definition.publications);
-        let mut shapes = documents_of_all_tables(connection, &sql).await?;
-        letters::ask(connection, &mut shapes).await.map(|()| shapes)
+        documents_of_all_tables(connection, &about_publications(&sql, &definition.publications))
+            .await
     }
 
     /// Whether both are of one table of the upstream, whatever its names.
@@ -439,7 +435,6 @@ impl Shape {
         let mut pairs = self.columns.iter().zip(&old.columns);
         (&self.locale, &self.encoding, self.row_security)
             == (&old.locale, &old.encoding, old.row_security)
-            && self.other_letters == old.other_letters
             && pairs.all(|(new, old)| new.locale == old.locale)
     }
 
@@ -447,7 +442,7 @@ impl Shape {
     pub fn has_stream_of(&self, old: &Shape) -> bool {
         let definition = |shape: &Shape| {
             let (lineage, logs_whole_rows, logged_keys, locale) = Default::default();
-            let (encoding, row_security, other_letters) = Default::default();
+            let (encoding, row_security) = Default::default();
             let mut shape = Shape {
                 lineage,
                 logs_whole_rows,
@@ -455,7 +450,6 @@ impl Shape {
                 locale,
                 encoding,
                 row_security,
-                other_letters,
                 ..shape.clone()
             };
             shape.columns.iter_mut().for_each(|it| it.locale = None);

@@ -365,18 +365,6 @@ fn no_migration_after_the_cutover_changes_the_order() {
 }
 
 #[test]
-fn rows_from_before_an_upgrade_are_searched_for_letters_with_other_cases() {
-    let mut pair = Pair::followed_by_0_3("LOCALE 'C.UTF-8'");
-    pair.there("UPDATE users SET nick = 'ɤ'");
-    pair.assert_same(&["users"]);
-    pair.upgrade_from_0_3();
-    pair.await_answer("SELECT upper(name) FROM users WHERE name = 'Bob'", "BOB");
-    if pair.there("SELECT upper('ɤ')") == "ɤ" {
-        pair.await_refusal("SELECT upper(nick) FROM users");
-    }
-}
-
-#[test]
 fn no_second_host_is_stored_while_a_worker_could_go_back_to_0_3() {
     let mut pair = Pair::followed_by_0_3("LOCALE 'C.UTF-8'");
     pair.cluster.workers[0].stop().unwrap();
