@@ -1,4 +1,4 @@
-# 19.8 A `SKIP LOCKED` cursor gives a row from after its `DECLARE`
+# A `SKIP LOCKED` cursor gives a row from after its `DECLARE`
 
 **Status:** open
 

@@ -1,4 +1,4 @@
-# 20.4 Voters on snapshots lose the last writes after a crash of all
+# Voters on snapshots lose the last writes after a crash of all
 
 **Status:** open
 

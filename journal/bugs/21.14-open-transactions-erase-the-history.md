@@ -1,4 +1,4 @@
-# 21.14 Open transactions erase the history
+# Open transactions erase the history
 
 **Status:** open
 

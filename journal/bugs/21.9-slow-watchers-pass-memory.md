@@ -1,4 +1,4 @@
-# 21.9 Slow watchers take a worker past its memory
+# Slow watchers take a worker past its memory
 
 **Status:** open
 

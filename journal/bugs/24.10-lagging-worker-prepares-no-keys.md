@@ -1,4 +1,4 @@
-# 24.10 A view's heavy keys are not prepared if its worker lags
+# A view's heavy keys are not prepared if its worker lags
 
 **Status:** open
 

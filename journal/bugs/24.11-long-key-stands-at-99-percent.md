@@ -1,4 +1,4 @@
-# 24.11 The backfill of a long key stands at 99%
+# The backfill of a long key stands at 99%
 
 **Status:** open
 

@@ -1,4 +1,4 @@
-# 25.1 A ranking stays unreadable long after a burst of writes
+# A ranking stays unreadable long after a burst of writes
 
 **Status:** open
 

@@ -1,4 +1,4 @@
-# 25.10 An unread count of time-based ids reads every unread row
+# An unread count of time-based ids reads every unread row
 
 **Status:** open
 

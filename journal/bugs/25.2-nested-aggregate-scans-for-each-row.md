@@ -1,4 +1,4 @@
-# 25.2 Under an aggregate of aggregates, each written row scans a join
+# Under an aggregate of aggregates, each written row scans a join
 
 **Status:** open
 

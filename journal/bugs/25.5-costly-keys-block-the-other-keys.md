@@ -1,4 +1,4 @@
-# 25.5 Costly keys that nobody wants block a view's other heavy keys
+# Costly keys that nobody wants block a view's other heavy keys
 
 **Status:** open
 

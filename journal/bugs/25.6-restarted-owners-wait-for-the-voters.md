@@ -1,4 +1,4 @@
-# 25.6 Restarted owners hang reads while the voters are down
+# Restarted owners hang reads while the voters are down
 
 **Status:** open
 

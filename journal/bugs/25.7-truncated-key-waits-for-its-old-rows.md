@@ -1,4 +1,4 @@
-# 25.7 A key that has been emptied waits for its old rows
+# A key that has been emptied waits for its old rows
 
 **Status:** open
 

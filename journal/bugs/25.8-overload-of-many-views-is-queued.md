@@ -1,4 +1,4 @@
-# 25.8 An overload of many views is queued, not refused
+# An overload of many views is queued, not refused
 
 **Status:** open
 

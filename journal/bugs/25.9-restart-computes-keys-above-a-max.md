@@ -1,4 +1,4 @@
-# 25.9 A restart computes saved keys above a `max` again
+# A restart computes saved keys above a `max` again
 
 **Status:** open
 

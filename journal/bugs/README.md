@@ -5,20 +5,20 @@ The [known issues](../../docs/known-issues.md) list those that users can still m
 
 | Component | Bugs | Open or partly fixed |
 |---|--:|--:|
-| [The log and its voters](#the-log-and-its-voters) | 37 | 1 |
-| [Workers, placement and the network](#workers-placement-and-the-network) | 24 | 1 |
-| [The store and its disks](#the-store-and-its-disks) | 48 | 2 |
-| [Views and caches](#views-and-caches) | 33 | 1 |
-| [SQL: planning, expressions and types](#sql-planning-expressions-and-types) | 66 | 1 |
-| [Transactions, locks and sequences](#transactions-locks-and-sequences) | 74 | 3 |
-| [Migrations and large writes](#migrations-and-large-writes) | 111 | 6 |
-| [Sessions and the client protocol](#sessions-and-the-client-protocol) | 44 | 0 |
-| [Memory](#memory) | 44 | 4 |
-| [Roles and security](#roles-and-security) | 31 | 0 |
-| [Backups and dumps](#backups-and-dumps) | 33 | 2 |
-| [`weir migrate`](#weir-migrate) | 10 | 0 |
+| [The log and its voters](#the-log-and-its-voters) | 46 | 4 |
+| [Workers, placement and the network](#workers-placement-and-the-network) | 28 | 2 |
+| [The store and its disks](#the-store-and-its-disks) | 64 | 8 |
+| [Views and caches](#views-and-caches) | 42 | 10 |
+| [SQL: planning, expressions and types](#sql-planning-expressions-and-types) | 70 | 1 |
+| [Transactions, locks and sequences](#transactions-locks-and-sequences) | 88 | 4 |
+| [Migrations and large writes](#migrations-and-large-writes) | 126 | 10 |
+| [Sessions and the client protocol](#sessions-and-the-client-protocol) | 52 | 1 |
+| [Memory](#memory) | 51 | 5 |
+| [Roles and security](#roles-and-security) | 35 | 0 |
+| [Backups and dumps](#backups-and-dumps) | 39 | 2 |
+| [`weir migrate`](#weir-migrate) | 12 | 0 |
 | [Upgrades](#upgrades) | 12 | 0 |
-| [Following PostgreSQL](#following-postgresql) | 74 | 3 |
+| [Following PostgreSQL](#following-postgresql) | 95 | 5 |
 | [Tests, the build and the example](#tests-the-build-and-the-example) | 5 | 0 |
 
 A bug's number tells where it was found. Lists 1 to 6 were found at `22a265a`: 1 lost data, 2 gave wrong answers, 3 crashed a node or let someone in, 4 failed or starved migrations and views,
@@ -48,11 +48,20 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [7.8](7.8-parted-worker-outlasts-the-lineage.md): A worker of an abandoned history was taken back after 128 elections
 - [14.3](14.3-old-log-passes-known-workers.md)†: A log on an old disk went on past workers that it knew of
 - [16.2](16.2-voters-on-other-folders.md): After a crash of all nodes, voters on empty or copied folders went on without the last writes
+- [20.2](20.2-part-of-a-proof.md): One clean stop let voters on empty folders go on without the last writes
+- [20.3](20.3-receipts-showed-a-loss.md): Voters logged that their disks had gone back, and went on
+- [20.4](20.4-voters-on-snapshots-lose-the-last-writes.md) (**open**): Voters on snapshots lose the last writes after a crash of all
+- [20.5](20.5-copy-of-the-log-was-deleted.md): A returning worker deleted the only copy of a write
+- [20.7](20.7-clean-stop-voided-the-receipt.md): SIGTERM voided a voter's receipt
+- [20.10](20.10-full-worker-kept-the-log-down.md): One worker with a full disk kept the log down after a reboot
+- [20.11](20.11-parted-stores-could-not-be-gone-back-to.md) (**partly fixed**): Stores that were set aside a moment apart could not be gone back to
+- [20.12](20.12-status-advised-init.md): `weir status` advised `weir init` beside a worker that had every row
 - [K25](K25-forced-log-refuses-migrations.md)†: A log that is forced past most workers refuses migrations for up to an hour
 - [K26](K26-old-node-is-taken-for-another-history.md)†: A node that was 128 terms old was taken for another history
 - [K8](K8-force-does-not-say-what-is-lost.md)†: `weir force-recovery` did not say which writes it gave up
 - [blank-payloads](new-blank-payloads.md): Raft is given entries with blank payloads
 - [blank-voters-wait-for-a-blank-worker](new-blank-voters-wait-for-a-blank-worker.md): Voters with empty disks never went on if one worker's was empty too
+- [clean-reboot-beside-a-dead-voter](new-clean-reboot-beside-a-dead-voter.md) (**open**): A clean reboot beside a dead voter stops the log if no worker keeps running
 - [cut-log-loses-writes-in-silence](new-cut-log-loses-writes-in-silence.md)†: A lone voter whose log was cut short dropped acknowledged writes in silence
 - [drained-workers-hold-up-an-epoch](new-drained-workers-hold-up-an-epoch.md): Workers that had been drained and stopped kept a new epoch from changing the schema
 - [ended-history-won-by-the-clock](new-ended-history-won-by-the-clock.md): A node of an ended history could prevail, if clocks had been ahead
@@ -85,9 +94,13 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [15.8](15.8-status-misses-cut-voters.md)†: `weir status` said healthy while voters were cut off
 - [16.1](16.1-moved-workers-delete-their-shards.md): Workers that moved and came back deleted shards from every folder
 - [16.11](16.11-sighup-killed-a-node.md): SIGHUP killed a node
+- [20.8](20.8-ailing-worker-was-never-replaced.md): A worker that was slow or cut off was never replaced
+- [20.9](20.9-forget-did-not-end-the-wait.md): `weir forget` did not end the wait
 - [block-refused-under-raised-bound](new-block-refused-under-raised-bound.md): Without the voters, a raised staleness bound served lone reads but not blocks
 - [broken-link-stops-migrations](new-broken-link-stops-migrations.md): One broken link between two workers stopped builds and checks, in a healthy cluster
 - [cut-worker-answers-by-an-old-schema](new-cut-worker-answers-by-an-old-schema.md): A worker that was cut off answered questions by its old schema
+- [drained-worker-got-no-shards](new-drained-worker-got-no-shards.md): A drained worker that was started again at once, on an empty folder, got no shards
+- [forgotten-workers-serve-an-old-schema](new-forgotten-workers-serve-an-old-schema.md) (**partly fixed**): Workers that a restored log had forgotten served an old schema for an hour
 - [garbled-key-stops-a-blank-worker](new-garbled-key-stops-a-blank-worker.md): A lookup with a garbled key stopped a worker that had joined no cluster
 - [last-replica-left-alone](new-last-replica-left-alone.md): After two failed replacements, a shard's last replica was never copied
 - [moved-and-copied-folders-have-gaps](new-moved-and-copied-folders-have-gaps.md) (**open**): What is left of moved and copied folders
@@ -111,6 +124,12 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [8.8](8.8-no-hard-links.md): With no hard links, one large write froze every worker
 - [14.4](14.4-damaged-load-stops-every-store.md)†: A load that was damaged on every replica stopped every store
 - [14.10](14.10-deleted-rows-keep-their-room.md)†: Deleted rows kept their room, and a restart forgot that of a TRUNCATE
+- [20.1](20.1-last-rows-were-emptied.md): Disks that returned with the only rows of a large `COPY` were emptied
+- [20.6](20.6-salvage-missed-the-last-rows.md): `weir salvage` missed the last rows, and exited with 0
+- [20.13](20.13-salvage-wrote-to-the-store.md): `weir salvage` wrote to the store
+- [21.14](21.14-open-transactions-erase-the-history.md) (**open**): Open transactions erase the history
+- [25.3](25.3-reads-step-over-deleted-rows-again.md): Every read stepped over the rows that had left the front of an order
+- [25.4](25.4-deleted-long-key-stops-scans-and-copies.md): After a long key was deleted, its shard could be neither scanned nor copied
 - [K27](K27-stale-store-restarts-again-and-again.md): A worker with a stale store restarted again and again
 - [an-index-too-large-for-the-disk-may-never-fail](an-index-too-large-for-the-disk-may-never-fail.md): An index that is too large for the disk may never fail
 - [close-waits-on-a-full-disk](new-close-waits-on-a-full-disk.md): A store on a full disk could never be closed
@@ -123,8 +142,10 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [damaged-store-waits-for-the-dead](new-damaged-store-waits-for-the-dead.md): A damaged store with no room waited for a worker that had been replaced
 - [deleted-rows-hold-the-serving-thread](new-deleted-rows-hold-the-serving-thread.md): A read of a list with many deleted rows held up every other client of its worker
 - [deletion-frees-nothing](new-deletion-frees-nothing.md): On a full disk, deleting a part of a table's rows could free no room
+- [drop-frees-nothing-on-a-full-disk](new-drop-frees-nothing-on-a-full-disk.md) (**open**): `DROP` frees nothing on a disk that another program has kept full
 - [folder-not-synced](new-folder-not-synced.md): A node's new folder was not synced into its parent
 - [full-and-damaged-stores-wait](new-full-and-damaged-stores-wait.md): A full store and a damaged one waited for each other
+- [full-store-never-opened](new-full-store-never-opened.md) (**open**): A store whose own files have filled its disk never opens again
 - [held-room-is-given-away](new-held-room-is-given-away.md): Each flush on a tight disk let another program take the room that the store held
 - [large-row-on-a-slow-link](new-large-row-on-a-slow-link.md): On a slow link, a shard with a large row could never be copied
 - [large-worker-refills-slowly](new-large-worker-refills-slowly.md): A worker that lost its disk was not healthy again within 30 s
@@ -135,9 +156,17 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [parcel-into-damage](new-parcel-into-damage.md): A large entry or a load stopped a damaged store from following the log
 - [paused-compactions-stop-backfills](new-paused-compactions-stop-backfills.md): One worker's paused compactions stopped every backfill and staged load
 - [provisional-store-fails-again](new-provisional-store-fails-again.md): Two stores of three that failed again while they were being replaced waited for each other
+- [replacement-fills-the-other-disks](new-replacement-fills-the-other-disks.md) (**open**): Replacing a worker fills the disks of the others
 - [restart-ended-the-worker](new-restart-ended-the-worker.md): A worker that was to restart itself exited instead
+- [restore-keeps-an-orphan](new-restore-keeps-an-orphan.md) (**open**): A restore keeps an orphan under a valid foreign key
 - [rewrite-is-as-slow-as-its-store-grows](new-rewrite-is-as-slow-as-its-store-grows.md): A damaged store was rewritten about as slowly as it grew
+- [salvage-emptied-a-damaged-store](new-salvage-emptied-a-damaged-store.md): `weir salvage` replaced a damaged store by an empty one
+- [salvage-lost-rows-whose-key-changed](new-salvage-lost-rows-whose-key-changed.md) (**partly fixed**): The salvage recipe lost rows whose key the damaged write had changed
+- [salvage-of-a-replaced-worker](new-salvage-of-a-replaced-worker.md): The salvage recipe could pick a worker that had none of a damaged shard's rows
+- [salvage-shifted-columns](new-salvage-shifted-columns.md): `weir salvage --checkpoint` printed the old columns after a migration
+- [salvage-undid-a-write-in-sound-shards](new-salvage-undid-a-write-in-sound-shards.md): The salvage recipe undid a `DELETE` in sound shards
 - [second-replica-overflows](new-second-replica-overflows.md): A second replica could fill its disk while the first was being replaced, and no `DROP` reached either
+- [shards-were-sent-to-a-full-disk](new-shards-were-sent-to-a-full-disk.md): The shards of a dead or draining worker were sent to a full disk
 - [slow-repair-outlasts-the-simulator](new-slow-repair-outlasts-the-simulator.md): A stale store was copied only after its peers had read everything, and two waited for each other
 - [small-pages-copied-slowly](new-small-pages-copied-slowly.md): Shards were copied two at a time, however small their pages, and waited for the largest
 - [stale-store-restarted-in-vain](new-stale-store-restarted-in-vain.md): A worker with a stale store restarted when the log could not help it
@@ -167,6 +196,15 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [10.4](10.4-window-of-pairs-never-expires.md)†: Rows never left a window of time over a many-to-many join
 - [10.9](10.9-next-maximum-has-another-spelling.md)†: The next `max` could have another spelling than its query gives
 - [12.1](12.1-circular-view-kills-every-worker.md)†: A view that used itself killed every worker, and again after each restart
+- [24.10](24.10-lagging-worker-prepares-no-keys.md) (**open**): A view's heavy keys are not prepared if its worker lags
+- [25.1](25.1-ranking-stuck-after-a-burst.md) (**open**): A ranking stays unreadable long after a burst of writes
+- [25.2](25.2-nested-aggregate-scans-for-each-row.md) (**open**): Under an aggregate of aggregates, each written row scans a join
+- [25.5](25.5-costly-keys-block-the-other-keys.md) (**open**): Costly keys that nobody wants block a view's other heavy keys
+- [25.6](25.6-restarted-owners-wait-for-the-voters.md) (**open**): Restarted owners hang reads while the voters are down
+- [25.7](25.7-truncated-key-waits-for-its-old-rows.md) (**open**): A key that has been emptied waits for its old rows
+- [25.8](25.8-overload-of-many-views-is-queued.md) (**open**): An overload of many views is queued, not refused
+- [25.9](25.9-restart-computes-keys-above-a-max.md) (**open**): A restart computes saved keys above a `max` again
+- [25.10](25.10-unread-count-of-sparse-ids.md) (**open**): An unread count of time-based ids reads every unread row
 - [abandoned-keys-starve-other-views](new-abandoned-keys-starve-other-views.md)†: Heavy keys whose readers had left kept those of other views waiting
 - [computed-key-gets-another-keys-error](new-computed-key-gets-another-keys-error.md): A read whose key is a costly expression gets another key's error
 - [costly-index-fails-its-reads](new-costly-index-fails-its-reads.md)† (**partly fixed**): Reads got the internal error `XXW01` from an index that was too costly to compute
@@ -207,6 +245,10 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [10.10](10.10-spread-rows-lose-their-order.md)†: Rewrites shuffled the rows of an array, `VALUES` or `UNION ALL`
 - [10.13](10.13-domain-checks-differ.md)†: A domain was not checked in a record from JSON, and was checked twice in a cast
 - [11.21](11.21-explain-panics-after-truncate.md)†: `EXPLAIN` made the planner panic after another session's `TRUNCATE`
+- [19.3](19.3-merged-page-repeats-a-row.md): In a transaction, a page of a merged feed repeated a row
+- [19.5](19.5-racing-plans-spell-a-group-differently.md): Racing plans gave rows twice if equal keys had two spellings
+- [19.7](19.7-latest-per-group-through-an-old-view.md): The planner panicked at the latest row of each group, through a view that was older than the column
+- [19.9](19.9-create-table-as-drops-a-domain.md): `CREATE TABLE AS` dropped a domain, and so its checks
 - [K12](K12-hosts-compute-floats-differently.md)†: `sin`, `exp` and the like depended on the node
 - [a-select-kept-other-rows-than-its-subquery](new-a-select-kept-other-rows-than-its-subquery.md): A `SELECT` with a `LIMIT` gave other rows than the same query in a `DELETE`
 - [array-cast-skips-the-modifier](new-array-cast-skips-the-modifier.md): A cast from a string to an array skipped the modifier of its elements
@@ -275,7 +317,20 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [11.17](11.17-read-committed-gets-40001.md)† (**partly fixed**): READ COMMITTED got 40001 after a large insert or an election
 - [11.18](11.18-one-worker-locks-the-queue.md)† (**partly fixed**): One worker locked the whole queue
 - [12.18](12.18-pipelined-write-cannot-take-a-lock.md)†: A pipelined write could not take an advisory lock
+- [19.1](19.1-pipeline-reads-from-before-its-lock.md): A pipeline read from before its advisory lock
+- [19.2](19.2-batch-misses-an-acknowledged-row.md): A batch that began with a view missed an acknowledged row
+- [19.4](19.4-ids-drawn-before-the-lock.md): Ids and times were taken before the lock that orders them
+- [19.8](19.8-cursor-gives-a-later-row.md) (**open**): A `SKIP LOCKED` cursor gives a row from after its `DECLARE`
+- [19.11](19.11-block-waits-by-its-last-timeout.md): A block that arrived whole waited by its last timeout
+- [21.1](21.1-queue-for-a-row-stops-the-leader.md): A queue for one row stopped the leader
+- [21.2](21.2-queue-for-a-table-freezes-the-workers.md): A queue for a table's lock froze the workers
+- [21.3](21.3-elections-beside-many-locks.md): One election beside many locks set off dozens
+- [21.12](21.12-member-of-many-roles.md): `pg_has_role` froze the worker of a member of many roles
+- [21.12](21.12-unlocking-many-locks-freezes-the-worker.md): Releasing many advisory locks froze a worker
+- [21.13](21.13-waiters-keep-the-holder-from-unlocking.md): Waiters kept an advisory lock's holder from unlocking
+- [21.15](21.15-losers-all-run-again-at-once.md): All the losers of a conflict ran again at once
 - [batch-outlived-its-steps](new-batch-outlived-its-steps.md): A pipelined batch of reads got `57P03`, "the snapshot of this batch is too old", with no fault
+- [batch-takes-its-locks-out-of-order](new-batch-takes-its-locks-out-of-order.md): A batch took an advisory lock before the row that it had updated
 - [batch-with-ddl-starves](new-batch-with-ddl-starves.md)†: A batch with DDL starved beside one writer
 - [batches-starve-on-one-row](new-batches-starve-on-one-row.md)†: Batches on one row waited for ever
 - [conflict-blamed-on-a-migration](new-conflict-blamed-on-a-migration.md): A block that had lost to a rival was told of a change of the schema
@@ -294,6 +349,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [for-update-of-locks-nothing](new-for-update-of-locks-nothing.md)†: `FOR UPDATE OF` locked nothing beside a lateral join
 - [idle-block-asks-too-late](new-idle-block-asks-too-late.md): A block that was idle for 10 s lost its snapshot while the schema kept changing
 - [idle-tables-keep-the-history](new-idle-tables-keep-the-history.md): A short transaction on a busy table got `40001` with no rival
+- [ids-reserved-under-a-lock](new-ids-reserved-under-a-lock.md): Ids that were reserved under a lock were given twice
 - [last-value-runs-ahead](new-last-value-runs-ahead.md)†: A sequence showed a `last_value` that nobody had drawn
 - [lastval-outlives-its-sequence](new-lastval-outlives-its-sequence.md): `lastval()` gave a value of a sequence that was gone
 - [limit-leaves-locks-behind](new-limit-leaves-locks-behind.md)†: Some limits took advisory locks for rows that they dropped
@@ -367,9 +423,22 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [11.20](11.20-expression-index-waits-for-readers.md)† (**open**): An index on an expression copies its table, and waits for every reader
 - [12.3](12.3-check-outlives-its-column.md)†: A check outlived its column, and `LIKE` then killed the worker
 - [14.7](14.7-late-workers-scatter-the-convoys.md)† (**partly fixed**): A short pause scattered a backfill's shared scans
+- [19.12](19.12-added-column-fails-a-pipeline.md): `ADD COLUMN` failed a valid insert of a pipeline
+- [21.11](21.11-wide-indexes-stop-the-leader.md): One insert under very wide indexes stalled the leader
+- [24.1](24.1-migration-vanishes.md): A migration vanished after its worker had restarted
+- [24.2](24.2-end-of-a-backfill-stalls-writes.md) (**partly fixed**): The end of a backfill stalled all tables' writes
+- [24.3](24.3-large-updates-undo-a-backfill.md): A large UPDATE in a transaction threw a finished backfill away
+- [24.4](24.4-rewrite-locks-writers-out.md): A rewrite copied its table again with all writers locked out
+- [24.5](24.5-rewrite-starts-again.md): A load of another table, a temporary view or a learned read started a rewrite again
+- [24.6](24.6-bulk-work-stops-other-tables.md): A long default or a costly predicate stopped other tables
+- [24.7](24.7-dropped-partial-index.md): A dropped partial index blocked its migration, or came back
+- [24.8](24.8-small-copy-waits.md): A COPY of one row waited for a whole migration
+- [24.9](24.9-new-child-table-gets-a-deadlock.md): A new child table got 40P01 during its parent's rewrite
+- [24.11](24.11-long-key-stands-at-99-percent.md) (**open**): The backfill of a long key stands at 99%
 - [K20](K20-load-fails-its-writers.md)†: A transaction got `40001` if a staged `COPY` into its table ended
 - [advisory-lock-beside-a-change-of-schema](new-advisory-lock-beside-a-change-of-schema.md): A block that waited for an advisory lock got `40001` beside unrelated DDL
 - [bystander-refused-for-a-copy](new-bystander-refused-for-a-copy.md): With any worker down, an everyday statement could fail open writers on the others
+- [cancelled-migration-commits](new-cancelled-migration-commits.md): A migration that had stepped back ignored `weir_cancel_migration`
 - [change-passes-a-worker-that-is-down](new-change-passes-a-worker-that-is-down.md) (**partly fixed**): A change failed the writers of a worker that was marked down, though it still served them
 - [changes-of-one-table-deadlock](new-changes-of-one-table-deadlock.md): Changes of one table deadlock beside a staged load
 - [closed-round-waits-for-its-own-queue](new-closed-round-waits-for-its-own-queue.md)†: A drain held all newcomers back for a transaction that it was itself holding back
@@ -405,6 +474,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [look-is-dated-after-its-binding](new-look-is-dated-after-its-binding.md): A guarded step ran twice if its rival committed while its look was being bound
 - [migrations-abort-each-other](new-migrations-abort-each-other.md)†: Three transactions that altered one table aborted each other in turn
 - [move-meets-a-duplicate](new-move-meets-a-duplicate.md): A block could move on to a snapshot where its rows broke a key
+- [nowait-waits-after-a-lost-migration](new-nowait-waits-after-a-lost-migration.md) (**open**): `NOWAIT` waits after a migration has lost a deadlock
 - [old-default-after-set-default](new-old-default-after-set-default.md): After `SET DEFAULT` had returned, a row could still appear with the old default
 - [old-default-at-a-waypoint](new-old-default-at-a-waypoint.md): A writer committed a replaced default, in a table that was newer than its snapshot
 - [old-default-of-an-unknown-column](new-old-default-of-an-unknown-column.md): A missed writer committed the old default of a column that it did not know
@@ -424,6 +494,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [rewrite-changes-an-oid](new-rewrite-changes-an-oid.md)†: A rewrite changed its table's oid
 - [rewrite-changes-the-oid-of-an-index](new-rewrite-changes-the-oid-of-an-index.md)†: A rewrite changed the oids of its table's indexes
 - [rewrite-hides-a-table](new-rewrite-hides-a-table.md)†: After a rewrite, a plain role was told that the table did not exist
+- [rewrite-starts-again-when-a-worker-returns](new-rewrite-starts-again-when-a-worker-returns.md) (**partly fixed**): A rewrite started again when the lowest-numbered worker returned
 - [rollback-brings-back-a-duplicate](new-rollback-brings-back-a-duplicate.md): A rollback to a savepoint could bring back a duplicate under a unique key that the transaction had moved past
 - [rolled-back-rewrite-fails-its-block](new-rolled-back-rewrite-fails-its-block.md): A block got `40001` after it had rolled back a rewrite
 - [row-passes-its-limits-with-ddl](new-row-passes-its-limits-with-ddl.md): A block that made a table or a column could write rows of any size there
@@ -463,13 +534,19 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [12.21](12.21-cursors-in-batches-fail.md)†: `DECLARE`, `FETCH` and `DEALLOCATE ALL` failed in batches
 - [16.6](16.6-cursor-gave-a-deleted-row.md): A cursor `FOR UPDATE` gave a row that its transaction had deleted
 - [16.8](16.8-released-catalog-was-used.md): A prepared locking query panicked after twenty migrations
+- [19.6](19.6-watch-goes-stale-in-silence.md): A watch went stale in silence
+- [19.10](19.10-watch-ignores-its-sessions-settings.md): A watch ignored its session's `IntervalStyle` and staleness bound
+- [23.11](23.11-as-of-at-startup-ignores-the-zone.md): `weir.as_of` in `PGOPTIONS` ignored the time zone of the database
+- [23.14](23.14-statistics-omit-statements.md): `pg_stat_statements` omitted statements, and lumped long ones together
 - [abandoned-statement-runs-late](new-abandoned-statement-runs-late.md)†: A paused worker ran a statement whose client had long gone
+- [cancel-through-a-balancer](new-cancel-through-a-balancer.md): A cancel request did nothing at another worker
 - [deep-compact-value-stops-a-worker](new-deep-compact-value-stops-a-worker.md): A deeply nested value in a compact `COPY` stopped the worker
 - [described-before-bound](new-described-before-bound.md): A statement that was described before it was bound got `0A000` from a concurrent migration
 - [described-twice-called-outdated](new-described-twice-called-outdated.md): A statement that was described along with its portal did not follow a migration
 - [drivers-keep-outdated-statements](new-drivers-keep-outdated-statements.md): After `ADD COLUMN`, asyncpg got `0A000` for as long as its connection lasted
 - [finished-portal-fails](new-finished-portal-fails.md): A portal that had given all its rows failed its transaction if it was asked for more
 - [hidden-table-is-reached](new-hidden-table-is-reached.md): A session reached the table that its temporary table had hidden
+- [idle-timeout-ends-a-stream](new-idle-timeout-ends-a-stream.md): The idle timeout ended a connection that fetched a result in parts
 - [jdbc-cannot-call-a-function](new-jdbc-cannot-call-a-function.md)†: JDBC's `{? = call f(?)}` got `42883`
 - [newer-settings-unknown](new-newer-settings-unknown.md): `SET transaction_timeout = 0` got `42704`
 - [oid-reaches-anothers-sequence](new-oid-reaches-anothers-sequence.md)†: A function could name another session's temporary sequence
@@ -477,10 +554,12 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [pg-temp-first-makes-a-lasting-table](new-pg-temp-first-makes-a-lasting-table.md)†: With `pg_temp` first on the path, `CREATE TABLE` made a lasting table
 - [prepared-by-a-stale-schema](new-prepared-by-a-stale-schema.md): A worker that had missed a migration prepared statements by the old types, and stored a rounded value
 - [prepared-lock-changes-its-kind](new-prepared-lock-changes-its-kind.md)†: A prepared `FOR UPDATE` killed its worker once its relation was of another kind
+- [prepared-rollback-is-refused](new-prepared-rollback-is-refused.md): A full worker refused pgjdbc's `COMMIT` and `ROLLBACK`
 - [query-outlives-its-client](new-query-outlives-its-client.md)†: A query went on after its client had left
 - [remote-apply-called-invalid](new-remote-apply-called-invalid.md): `synchronous_commit = remote_apply` was called an invalid value
 - [replay-of-a-portal](new-replay-of-a-portal.md): A batch that was run again gave the rows of a finished portal twice
 - [rerun-kept-parts-of-the-first-run](new-rerun-kept-parts-of-the-first-run.md): A batch that was run again kept the first run's notices, and hid its `PREPARE`
+- [savepoints-fail-a-long-transaction](new-savepoints-fail-a-long-transaction.md) (**open**): Automatic savepoints fail a long transaction
 - [set-config-changes-its-own-literals](new-set-config-changes-its-own-literals.md): `set_config` changed the literals and names of its own statement
 - [skipped-close-takes-effect](new-skipped-close-takes-effect.md): A Close that its client took for skipped had closed its statement
 - [skipped-parse-takes-effect](new-skipped-parse-takes-effect.md): A client ran an unnamed statement that it had been told was skipped
@@ -505,6 +584,13 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [14.5](14.5-fetched-lists-pass-memory.md)†: A fetch that was refused memory went on without it
 - [14.6](14.6-nested-domain-casts-pass-memory.md)†: Nested casts to a domain took a worker past its memory
 - [14.8](14.8-crowd-of-reads-gets-53200.md)†: Most of a crowd of small reads got `53200`
+- [21.4](21.4-waiting-requests-overrun-the-leader.md): Requests that waited for locks took the leader past its memory
+- [21.5](21.5-write-waits-for-memory-with-its-lock.md): A write waited for memory with its lock, for ever
+- [21.6](21.6-many-indexes-of-one-row.md): 300 indexes of one long row killed every worker
+- [21.7](21.7-keys-pass-memory.md): The keys of a write or a rewrite passed a worker's memory
+- [21.8](21.8-waiting-statements-pass-memory.md): Statements that waited for a lock were counted against no memory
+- [21.9](21.9-slow-watchers-pass-memory.md) (**open**): Slow watchers take a worker past its memory
+- [21.10](21.10-catching-up-beside-many-sequences.md): A worker that caught up beside many sequences passed its memory
 - [K14](K14-late-commits-pass-memory.md)†: Commits that had stopped waiting could pass `--memory`
 - [commit-does-not-wait-for-memory](new-commit-does-not-wait-for-memory.md)† (**partly fixed**): A `COMMIT` with deferred checks did not wait for memory
 - [copy-line-passes-memory](new-copy-line-passes-memory.md): A very long line of a `COPY` takes a small worker past `--memory` before it is refused
@@ -554,6 +640,10 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [12.17](12.17-temporary-objects-stop-migrations.md)†: Any role's temporary objects could fail others' migrations
 - [15.6](15.6-dashboard-shows-passwords.md)†: The dashboard showed a password that had just been set
 - [15.7](15.7-name-of-the-marker.md)†: Any role could stop backups, and lift the limit on the schema
+- [23.6](23.6-the-past-undid-revocations.md): `weir.as_of` showed rows to roles that had lost them, or never had them
+- [23.7](23.7-readers-test-fails-on-a-hidden-row.md): A reader's test made a view fail on a hidden row, and quote it
+- [23.8](23.8-slow-log-has-verifiers-and-can-be-reset.md): A restore put password verifiers in the slow log, and a role could turn its own slow log off
+- [23.9](23.9-hot-keys-of-a-closed-schema.md): A monitor saw the hot keys of a view in a schema that was closed to it
 - [dashboard-read-by-another-site](new-dashboard-read-by-another-site.md): A web page could read the dashboard of a node on loopback
 - [ddl-waives-rights](new-ddl-waives-rights.md)†: Any DDL in a transaction waived the rights that it had lacked before
 - [dropped-role-loses-public](new-dropped-role-loses-public.md): A session whose role was dropped is told that tables do not exist
@@ -581,6 +671,11 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [15.9](15.9-timeout-or-upgrade-stops-backups.md)†: A stored timeout, or an upgrade, stopped backups
 - [15.10](15.10-dump-does-not-load.md)†: A dump did not load, with a function over a view or a check in another zone
 - [16.7](16.7-backup-to-a-url.md): `weir backup s3://bucket/x` succeeded, into a local folder named `s3:`
+- [23.1](23.1-backup-under-a-raised-bound.md): Under a raised staleness bound, a backup in a partition lacked acknowledged writes
+- [23.3](23.3-two-backups-to-one-place.md): Of two backups to one place, the loser deleted or replaced the winner's files
+- [23.4](23.4-restored-table-differs-from-its-rows.md): `restore --table` left a column NULL, and stored values that a column forbids
+- [23.5](23.5-restore-table-ignores-the-database.md): `restore --table` ignored the database in its URL
+- [23.12](23.12-s3-backup-fails-for-one-request.md): One lost reply failed a backup to S3, and on a slow link none succeeded
 - [added-arrays-block-backups](new-added-arrays-block-backups.md): Arrays as the defaults of added columns made every backup of a small cluster fail
 - [added-column-blocks-backups](new-added-column-blocks-backups.md): An added column took a row past what can be sent, and every backup failed
 - [backup-fails-for-a-stopped-worker](new-backup-fails-for-a-stopped-worker.md)†: A backup failed if one of its later workers was down
@@ -598,6 +693,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [largest-row-not-restored](new-largest-row-not-restored.md): The largest row that small nodes accepted could not be restored into nodes of that size
 - [long-array-not-restored](new-long-array-not-restored.md): A row with a very long array could not be restored into nodes of the same size
 - [partial-backup-succeeds](new-partial-backup-succeeds.md)†: A backup that left a table out reported success
+- [recipe-for-one-table-omits-defaults](new-recipe-for-one-table-omits-defaults.md): The recipe for restoring one table gave NULL for a column that was newer than the backup
 - [regtype-stops-backups](new-regtype-stops-backups.md)†: One `regtype` value stopped every backup
 - [restore-finds-its-own-load](new-restore-finds-its-own-load.md): A restore that was run again at once said "the cluster is busy"
 - [restore-gives-up-at-its-start](new-restore-gives-up-at-its-start.md): A restore gave up at a `57P03` in its first queries
@@ -613,6 +709,8 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [15.2](15.2-migrate-resumes-without-its-session.md)†: A resumed `weir migrate` deleted a real table's rows
 - [15.3](15.3-migrate-runs-a-change-twice.md)†: `weir migrate` ran an `UPDATE` twice
 - [16.5](16.5-resumed-migrate-skipped-queries.md): A resumed `weir migrate` skipped its last queries, and exited with 0
+- [23.10](23.10-migrate-converted-a-copy-twice.md): `weir migrate --encoding` garbled a `COPY` that named its encoding
+- [23.13](23.13-migrate-split-files-by-lines.md): `weir migrate` refused long files and some `COPY`s, and panicked at an empty one
 - [migrate-loads-twice](new-migrate-loads-twice.md)†: `weir migrate` sent a large `COPY` twice, and shifted its serial numbers
 - [migrate-refuses-a-file-that-it-has-run](new-migrate-refuses-a-file-that-it-has-run.md): `weir migrate` refused a file that it had run to its end
 - [migrate-repeats-a-function](new-migrate-repeats-a-function.md)†: `weir migrate` ran a `SELECT` of a function again, although it changed a sequence
@@ -660,6 +758,26 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [16.4](16.4-cutover-dropped-triggers.md): A cutover dropped triggers and row policies with only a warning
 - [16.9](16.9-cutover-changed-the-isolation-level.md): A cutover changed the default isolation level
 - [16.10](16.10-unreadable-follower-was-healthy.md): A follower whose tables could not be read was healthy
+- [22.1](22.1-cutover-read-another-server.md): A cutover read a server that Weir did not follow
+- [22.2](22.2-follower-returned-to-the-old-primary.md): A restart took a follower back to the old primary
+- [22.3](22.3-cutover-left-data-behind.md): A cutover left large objects and extensions' tables behind
+- [22.4](22.4-cutover-resumed-a-cascade.md): A cutover switched on a cascade that the upstream had suspended
+- [22.5](22.5-replaced-row-stayed-missing.md): A row that 0.3 had replaced stayed missing
+- [22.6](22.6-pipelined-read-misses-upstream-commits.md): A pipelined strict read lacked a commit of the upstream
+- [22.7](22.7-after-lsn-was-met-too-soon.md): `weir.after_lsn` passed a migration, or was met by an old timeline
+- [22.8](22.8-follower-ignored-row-security.md): A follower ignored row security
+- [22.9](22.9-up-ignored-new-options.md): A resumed `weir up --follow` ignored its options
+- [22.10](22.10-follower-had-other-settings.md): A follower had another time zone and search path
+- [22.11](22.11-cutover-checks-went-by-utc.md): A cutover bound checks in UTC, and dropped the server's own settings
+- [22.12](22.12-sequence-went-by-its-rows.md): After a cutover a sequence gave used ids again, or jumped to a reserved one
+- [22.13](22.13-text-had-other-bytes-and-cases.md) (**partly fixed**): Text from another encoding had other lengths and hashes, and two letters other cases
+- [22.14](22.14-new-column-lost-the-collation.md): After a cutover, a new or widened column sorted by code point
+- [22.15](22.15-keyless-change-was-quadratic.md): One change of a table with no key took quadratic time and unbounded memory
+- [22.16](22.16-copy-waited-in-silence.md) (**partly fixed**): A copy waited for an idle transaction, and nothing said so
+- [22.17](22.17-column-under-a-view-stopped-tables.md): Replacing or dropping a column under a view stopped its table, or another
+- [22.18](22.18-strict-read-binds-to-the-old-schema.md): A strict read was bound to the upstream's old schema
+- [22.19](22.19-notes-filled-the-schema.md): Weir's own notes filled the schema at 640 followed tables
+- [23.2](23.2-backup-omitted-an-unmade-table.md): A backup omitted a followed table that had stopped before it was made
 - [K31](K31-following-can-harm-the-upstream.md)† (**partly fixed**): Following can harm the upstream
 - [attached-table-replays-its-past](new-attached-table-replays-its-past.md)†: A new partition's past was applied to its table
 - [busy-table-is-published-with-its-key](new-busy-table-is-published-with-its-key.md)†: A busy table was published without `REPLICA IDENTITY FULL`
@@ -699,6 +817,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [replica-identity-is-not-given-back](new-replica-identity-is-not-given-back.md)†: The upstream refused updates for good once an identity index had been renamed
 - [root-published-for-a-moment](new-root-published-for-a-moment.md)†: A followed partition lost writes while its root was published for a moment
 - [same-expression-stops-a-partitioned-table](new-same-expression-stops-a-partitioned-table.md): Same expression stops a partitioned table
+- [second-host-stopped-a-worker-of-0-3](new-second-host-stopped-a-worker-of-0-3.md): A second host stopped a follower that went back to 0.3
 - [spare-index-after-upstream-migrations](new-spare-index-after-upstream-migrations.md) (**open**): A spare index is left on a followed table
 - [stalled-upstream-fails-local-transactions](new-stalled-upstream-fails-local-transactions.md): A stalled upstream timed out transactions that did not need it
 - [steady-ddl-stops-following](new-steady-ddl-stops-following.md)†: Steady changes of the upstream's schema stopped all following

@@ -34,9 +34,10 @@ pub fn last_write(subscription: &Subscription) -> UpstreamCommit {
     known.unwrap_or_else(|| last_write_before(subscription.position.lsn))
 }
 
-/// Whether `error` says that a subscription is waiting for its operator.
-pub fn is_loss(error: &Error) -> bool {
-    error.message.starts_with(LOSS)
+/// Whether the last server that a `subscription` reached lacked one of its writes.
+pub fn is_waiting_for_operator(subscription: &Subscription) -> bool {
+    let error = subscription.last_error.as_ref().filter(|_| subscription.is_failing);
+    error.is_some_and(|it| it.message.starts_with(LOSS))
 }
 
 fn loss(term: &Term, reason: &str) -> Error {
@@ -126,6 +127,10 @@ pub async fn check_slot(
         literal(&slot.name)
     );
     let Some(confirmed) = connection.query(&sql).await?.concat().pop() else {
+        // A server that has gone back passes the subscription's position in time, and its log then shows nothing.
+        if is_waiting_for_operator(subscription) {
+            return Err(loss(term, "it had gone back in time, and has written on"));
+        }
         return Ok(fault.or(Some("the replication slot was lost")));
     };
     let confirmed = parse_lsn(&confirmed)?;

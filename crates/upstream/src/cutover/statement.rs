@@ -222,11 +222,8 @@ impl Upstreams {
     /// Whether the applier's failure is one that is about to pass, since the upstream lets this worker in and is fit to be followed.
     async fn is_reachable(&self, id: SubscriptionId) -> bool {
         let state = self.0.gateway.stream().head().state.clone();
-        let is_stuck = |it: &Subscription| {
-            it.is_failing && it.last_error.as_deref().is_some_and(history::is_loss)
-        };
         let Some(Subscription { definition, .. }) =
-            state.subscriptions.get(id).filter(|it| !is_stuck(it))
+            state.subscriptions.get(id).filter(|it| !history::is_waiting_for_operator(it))
         else {
             return false;
         };

@@ -195,6 +195,30 @@ fn resume_on_the_old_disk(pair: &mut Pair, first: &str) {
 }
 
 #[test]
+fn an_old_disk_without_the_slot_is_not_copied_once_it_has_written_on() {
+    let mut pair = Pair::following(small(), "CREATE TABLE t (id int PRIMARY KEY)");
+    let write_on = |pair: &mut Pair, ids: std::ops::Range<i32>| {
+        for id in ids {
+            pair.there("SELECT pg_switch_wal()");
+            pair.there(&format!("INSERT INTO t VALUES ({id})"));
+        }
+    };
+    restart_after(&mut pair, SAVE_DISK);
+    write_on(&mut pair, 1..3);
+    pair.assert_same(&["t"]);
+    pair.cluster.workers[0].kill().unwrap();
+    restart_after(&mut pair, r#"rm -r "$0"; mv "$0.old" "$0"; rm -rf "$0"/pg_replslot/*"#);
+    pair.cluster.workers[0].start().unwrap();
+    pair.weir = wait_for("the worker", || pair.cluster.workers[0].connect()).unwrap();
+    pair.await_error("has gone back in time");
+    write_on(&mut pair, 11..15);
+    pair.await_error("has written on");
+    assert_eq!(pair.recopies(), 0);
+    pair.accept_loss();
+    pair.assert_same(&["t"]);
+}
+
+#[test]
 fn a_copy_that_is_ahead_of_the_other_tables_does_not_outlive_the_upstreams_disk() {
     let mut pair =
         Pair::following(small(), "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
