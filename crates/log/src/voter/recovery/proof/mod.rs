@@ -63,8 +63,8 @@ pub enum Basis {
     Folders,
     /// Every member has kept running or stopped cleanly, and so knows all that it has acknowledged or shown.
     Workers,
-    /// No voter has rebooted, so the receipt of each leader has seen all that it acknowledged. One member must bear that out,
-    /// since a voter may have led for a moment on another machine.
+    /// No voter has rebooted, so the receipt of each leader has seen all that it acknowledged. One member that has run since
+    /// their last write must bear that out, since the voters may have led elsewhere.
     Receipts,
 }
 
@@ -109,7 +109,7 @@ impl Evidence {
             Basis::Receipts => {
                 are_files_believed
                     && self.current_receipts == self.voters
-                    && self.members.iter().any(vouches)
+                    && self.members.iter().any(|it| it.ran_at_last_write && vouches(it))
             }
         }
     }

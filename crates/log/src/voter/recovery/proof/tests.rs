@@ -85,9 +85,8 @@ fn the_log_goes_on_exactly_when_no_write_and_no_worker_can_be_hidden() {
         let may_workers_hide =
             count(&[Crashed, Emptied, Unsaved]) > 0 || (has_gone_back && count(&[Stopped]) > 0);
         // Nor has the receipt of its leader seen it.
-        let may_receipts_miss = has_gone_back
-            || evidence.current_receipts < evidence.voters
-            || count(&[Running, Stopped]) == 0;
+        let may_receipts_miss =
+            has_gone_back || evidence.current_receipts < evidence.voters || count(&[Running]) == 0;
         let may_hide_a_write = may_voters_hide && may_workers_hide && may_receipts_miss;
         let must_wait = is_loss_known || may_hide_workers || may_hide_a_write;
 
