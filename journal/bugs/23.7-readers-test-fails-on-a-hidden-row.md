@@ -8,7 +8,7 @@
 
 **Cause.** The subquery is an outer join. The reader's test made that an inner join, which started from the subquery's groups. Or it made the groups seem few, and they were computed together and hashed.
 
-**Fix.** If the right side of an outer join can fail on a row, no test from outside its view makes the join inner. If that side can be looked up by key, it is, so only for the left rows that remain.
+**Fix.** If the right side of an outer join can fail on a row, no test from outside its view makes the join inner. If that side aggregates and can be looked up by key, it is, so only for the left rows that remain. Doing that for `IN` and `EXISTS` too made a join quadratic, as the fuzzer found, and PostgreSQL may compute those whole.
 
 A first version kept the join outer for any call, even `lower`, and even if nothing was hidden. An independent test of the fix found lookups that had become scans.
 

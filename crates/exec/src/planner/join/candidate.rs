@@ -95,9 +95,10 @@ impl Planner<'_> {
                 Method::Merge(arguments.into_iter().map(Expr::Column).collect(), lists);
             return Ok(candidate);
         }
-        // Read whole, it could fail for a left row that has been dropped, such as one that a view hides.
+        // Read whole, a subquery's value could fail for a left row that has been dropped, such as one that a view hides.
         if is_keyed
-            && source.kind != JoinKind::Inner
+            && source.kind == JoinKind::Left
+            && source.plan.operators().any(|it| matches!(it, Plan::Aggregate { .. }))
             && source.plan.can_fail_on_a_row()
             && !is_numbered
         {
