@@ -365,7 +365,9 @@ impl Scope {
 /// a condition count only if it is to give the `most`. So do those of a row that may wait for a lock, which must come first.
 pub(crate) fn draws_of(exprs: &[Expr], scope: &Scope, most: bool) -> BTreeMap<SequenceId, usize> {
     let mut wanted = BTreeMap::new();
-    if !most && exprs.iter().any(|expr| expr.calls_locks() || expr.runs_subplan()) {
+    let may_wait = || exprs.iter().any(|expr| expr.calls_locks() || expr.runs_subplan());
+    // A value that is drawn in the middle of a row would be seen by an earlier `currval` when the row is tried again.
+    if !most && may_wait() && !exprs.iter().any(Expr::reads_last_draw) {
         return wanted;
     }
     let mut unvisited =
