@@ -1,6 +1,6 @@
 # All the losers of a conflict ran again at once
 
-**Status:** fixed
+**Status:** partly fixed. Changes of the schema, such as temporary tables, still all run again
 
 **Found by** an independent test of queues.
 
@@ -8,8 +8,10 @@
 
 **Cause.** A loser takes read locks, which are shared and granted at once. So all the losers ran again after each commit, and only the oldest could win.
 
-**Fix.** A loser that Weir runs again first waits for its turn: a brief lock that excludes only other turns, on the catalog or on what it both reads and writes. It ends with the commit, with its term, or when its holder must wait for a row.
+**Fix.** A loser that Weir runs again first waits for its turn: a brief lock that excludes only other turns, on what it both reads and writes. It ends with the commit, with its term, or when its holder must wait for a row.
 A transaction that its client retries takes no turn, since the client may never come back.
+
+**A failed attempt.** Changes of the schema took turns too. On a log with a 300 ms sync, the simulator's small migration then took over its 30 s, and its rivals made a quarter of their changes. So that was taken out.
 
 **Test.** `the_losers_of_a_conflict_run_again_one_at_a_time`, in `weir/tests/sessions/locks/queues.rs`, and the transcript `commit/tests/locks/6-turns`.
 

@@ -10,7 +10,7 @@ The [known issues](../../docs/known-issues.md) list those that users can still m
 | [The store and its disks](#the-store-and-its-disks) | 64 | 8 |
 | [Views and caches](#views-and-caches) | 42 | 10 |
 | [SQL: planning, expressions and types](#sql-planning-expressions-and-types) | 70 | 1 |
-| [Transactions, locks and sequences](#transactions-locks-and-sequences) | 88 | 4 |
+| [Transactions, locks and sequences](#transactions-locks-and-sequences) | 88 | 5 |
 | [Migrations and large writes](#migrations-and-large-writes) | 126 | 10 |
 | [Sessions and the client protocol](#sessions-and-the-client-protocol) | 52 | 1 |
 | [Memory](#memory) | 51 | 5 |
@@ -328,7 +328,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [21.12](21.12-member-of-many-roles.md): `pg_has_role` froze the worker of a member of many roles
 - [21.12](21.12-unlocking-many-locks-freezes-the-worker.md): Releasing many advisory locks froze a worker
 - [21.13](21.13-waiters-keep-the-holder-from-unlocking.md): Waiters kept an advisory lock's holder from unlocking
-- [21.15](21.15-losers-all-run-again-at-once.md): All the losers of a conflict ran again at once
+- [21.15](21.15-losers-all-run-again-at-once.md) (**partly fixed**): All the losers of a conflict ran again at once
 - [batch-outlived-its-steps](new-batch-outlived-its-steps.md): A pipelined batch of reads got `57P03`, "the snapshot of this batch is too old", with no fault
 - [batch-takes-its-locks-out-of-order](new-batch-takes-its-locks-out-of-order.md): A batch took an advisory lock before the row that it had updated
 - [batch-with-ddl-starves](new-batch-with-ddl-starves.md)†: A batch with DDL starved beside one writer

@@ -209,16 +209,14 @@ impl Contention {
             if retry == Retry::Clients {
                 self.note_keys(&reads, &stream.head().state.catalog);
             } else {
-                let mut contested =
-                    self.contested((&reads, &written), &stream.head().state.catalog);
-                contested.extend(declares.then_some(Resource::Catalog));
+                let contested = self.contested((&reads, &written), &stream.head().state.catalog);
                 let turn = self.take_turn(contested, 2 * run + SHORT_TERM, (stream, guard));
                 Box::pin(turn).await.map_err(Refusal::Rejected)?;
             }
             let locked = self.lock_reads((&reads, declares), run, (stream, guard));
             Box::pin(locked).await.map_err(Refusal::Rejected)?;
         } else if is_overtaken || self.record.has_catalog_lock {
-            let locked = self.lock_catalog((run, sent.elapsed()), retry, (stream, guard));
+            let locked = self.lock_catalog((run, sent.elapsed()), (stream, guard));
             Box::pin(locked).await.map_err(Refusal::Rejected)?;
         }
         if retry == Retry::Clients {
@@ -276,15 +274,11 @@ impl Contention {
     async fn lock_catalog(
         &mut self,
         (run, waited): (Duration, Duration),
-        retry: Retry,
         (stream, guard): (&Stream, &Guard),
     ) -> Result<()> {
         self.record.has_catalog_lock = true;
         let lock = read_lock(Resource::Catalog, LockStrength::Share);
         let term = 2 * (run + waited.min(SHORT_TERM)) + SHORT_TERM;
-        if retry == Retry::Ours {
-            self.take_turn([Resource::Catalog].into(), term, (stream, guard)).await?;
-        }
         self.locker(stream)
             .take_brief((vec![lock], term), Default::default(), guard)
             .await

@@ -75,7 +75,6 @@ fn the_losers_of_a_conflict_run_again_one_at_a_time() {
          INSERT INTO shares SELECT 1, g, 0 FROM generate_series(0, 199) g",
     );
     for statement in [
-        "CREATE TEMP TABLE scratch (id int PRIMARY KEY)",
         "UPDATE shares SET n = (SELECT max(n) FROM shares) + 1 WHERE team = 1 AND id = $",
         "UPDATE shares SET n = (SELECT max(n) FROM shares WHERE team = 1) + 1 WHERE team = 1 AND id = $",
     ] {
@@ -89,8 +88,6 @@ fn the_losers_of_a_conflict_run_again_one_at_a_time() {
         let each = (commit_requests(&cluster) - before) / clients.len();
         println!("{each} commit requests for each {statement}");
         assert!(each < 25);
-        // The temporary tables are dropped one at a time, and not during the next count.
-        clients.iter_mut().for_each(|it| it.must("DISCARD TEMP"));
     }
     let mut reader = Client::connect(cluster.workers[0].sql());
     reader.must("SET weir.consistency = strict");
