@@ -129,9 +129,9 @@ impl Caller {
         self.state.lock().calls.abandon(call);
     }
 
-    /// Tells the calls that have become slow, and pings the peer if some may be.
-    pub fn review(&self, hedging: &mut Hedging, now: Instant) -> Review {
-        let review = self.state.lock().calls.review(hedging, now);
+    /// Tells the calls that have become slow, and pings the peer if some may be, or if the link `is_to_be_timed`.
+    pub fn review(&self, hedging: &mut Hedging, now: Instant, is_to_be_timed: bool) -> Review {
+        let review = self.state.lock().calls.review(hedging, now, is_to_be_timed);
         if review.needs_ping {
             self.ping();
         }
@@ -139,7 +139,7 @@ impl Caller {
     }
 
     fn ping(&self) {
-        self.outbox.push(frame::encode(&Header::Ping, &()));
+        self.outbox.push_urgently(frame::encode(&Header::Ping, &()));
     }
 
     /// Fails each call whose time is up, for ever.
@@ -183,9 +183,9 @@ impl Caller {
         (state.unanswered, state.silent_intervals) = (false, 0);
     }
 
-    pub fn note_pong(&self, transit: Duration) {
+    pub fn note_pong(&self, transit: Duration, now: Instant) {
         self.note_heard(transit);
-        self.state.lock().calls.note_pong();
+        self.state.lock().calls.note_pong(now);
     }
 
     pub fn note_bulk(&self, is_arriving: bool) {

@@ -90,12 +90,16 @@ struct Ping {
     follows: u64,
     reviews: u32,
     has_heard_reply: bool,
+    /// When it was sent, if it is to be timed.
+    sent: Option<Instant>,
 }
 
 /// What a [review](Calls::review) has found.
 #[derive(Default)]
 pub struct Review {
     pub needs_ping: bool,
+    /// The round trip of a timed ping that has been answered since the last.
+    pub ping_took: Option<Duration>,
     /// How many calls with a patience have been answered since the last, and how long they took beyond their slack.
     pub answered: u32,
     pub took: Duration,
@@ -214,8 +218,10 @@ impl Calls {
         }
     }
 
-    pub fn note_pong(&mut self) {
-        self.read_upto = self.ping.take().map_or(0, |ping| ping.follows).max(self.read_upto);
+    pub fn note_pong(&mut self, now: Instant) {
+        let Some(Ping { follows, sent, .. }) = self.ping.take() else { return };
+        self.read_upto = self.read_upto.max(follows);
+        self.next_review.ping_took = sent.map(|sent| now - sent).or(self.next_review.ping_took);
     }
 
     /// Ends all calls that are waiting.
@@ -245,7 +251,7 @@ impl Calls {
     ///
     /// A call that the peer is not known to have read is followed by a ping, once it has taken half of its time. One
     /// ping serves all the calls before it.
-    pub fn review(&mut self, hedging: &mut Hedging, now: Instant) -> Review {
+    pub fn review(&mut self, hedging: &mut Hedging, now: Instant, is_to_be_timed: bool) -> Review {
         let mut review = Review { is_due_again: false, ..std::mem::take(&mut self.next_review) };
         self.ping.iter_mut().for_each(|ping| ping.reviews += 1);
         let ignored = self.ping.as_ref().filter(|ping| ping.reviews >= REVIEWS_FOR_PONG);
@@ -274,8 +280,10 @@ impl Calls {
             slot.waker.take_if(|_| slow.is_some()).into_iter().for_each(Waker::wake);
             review.is_due_again |= slow.is_none();
         }
+        review.needs_ping |= is_to_be_timed && self.ping.is_none();
         if review.needs_ping {
-            self.ping = Some(Ping { follows: self.last, reviews: 0, has_heard_reply: false });
+            let sent = is_to_be_timed.then_some(now);
+            self.ping = Some(Ping { follows: self.last, reviews: 0, has_heard_reply: false, sent });
         }
         // A link that is in use would otherwise be listed anew for most calls.
         review.is_due_again |= review.answered > 0;

@@ -119,9 +119,9 @@ impl Connection<'_> {
                     }
                     Header::Part { call } => caller.give_part(call, body),
                     Header::Unwelcome => return Ok(reason(&body)),
-                    Header::Ping => outbox.push(frame::encode(&Header::Pong, &())),
+                    Header::Ping => outbox.push_urgently(frame::encode(&Header::Pong, &())),
                     Header::Pong => {
-                        caller.note_pong(postcard::from_bytes(&body).unwrap_or_default())
+                        caller.note_pong(postcard::from_bytes(&body).unwrap_or_default(), now)
                     }
                     Header::Seeking { node } if node == server.address().checksum() => {
                         server.consider_offer(&body, caller)

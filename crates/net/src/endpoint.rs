@@ -150,7 +150,7 @@ impl Endpoint {
     }
 
     fn new(host: Host, address: Address) -> Self {
-        let server = Arc::new(Server::new(host.traffic().clone(), address));
+        let server = Arc::new(Server::new(&host, address));
         let (proved_until_micros, withholds_format) = Default::default();
         Self(Arc::new(Shared { host, server, proved_until_micros, withholds_format }))
     }

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::idle::IdleTime;
 use crate::presence::{Client, Pulse};
-use crate::{Address, Job, Tls, names::Names, traffic::Traffic};
+use crate::{Address, Job, Tls, Waits, names::Names, traffic::Traffic};
 
 /// Enough for every client of a dead worker to reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -82,6 +82,7 @@ struct Shared {
     random: Mutex<StdRng>,
     metrics: Mutex<Registry>,
     traffic: Traffic,
+    waits: Waits,
     tls: Option<Tls>,
     max_pending: OnceLock<usize>,
     idle: OnceLock<Arc<IdleTime>>,
@@ -110,6 +111,7 @@ impl Host {
             started: OnceLock::new(),
             random: Mutex::new(random),
             traffic: Traffic::register(&mut metrics),
+            waits: Waits::register(&mut metrics),
             metrics: Mutex::new(metrics),
             tls,
             max_pending: OnceLock::new(),
@@ -135,6 +137,12 @@ impl Host {
 
     pub(crate) fn traffic(&self) -> &Traffic {
         &self.0.traffic
+    }
+
+    /// Where its reads wait.
+    #[inline]
+    pub fn waits(&self) -> &Waits {
+        &self.0.waits
     }
 
     /// Binds a port.

@@ -40,6 +40,7 @@ pub mod sim;
 mod threads;
 mod tls;
 mod traffic;
+mod waits;
 
 pub use address::Address;
 pub use call::Call;
@@ -57,3 +58,4 @@ pub use release::NewestFormat;
 pub use server::Begun;
 pub use threads::{Job, ThreadGroup};
 pub use tls::{Tls, Trust, provider as tls_provider};
+pub use waits::{Stage, Timing, Waits};

@@ -11,10 +11,10 @@ use std::{io, time::Duration};
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, timeout_at};
 use weir_types::shared::Pieces;
 
-use crate::{pacer::Pacer, traffic::Traffic};
+use crate::{Stage, Timing, pacer::Pacer, traffic::Traffic};
 
 /// Beyond this, a caller is turned away and a server stops reading requests.
 const FULL_BYTES: usize = 16 << 20;
@@ -24,14 +24,28 @@ const FULL_BATCH_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub struct Outbox {
-    frames: Mutex<Pieces>,
+    queue: Mutex<Queue>,
     filled: Notify,
     emptied: Notify,
     gathers: bool,
     is_closed: AtomicBool,
-    /// It is written only under the lock of the frames.
+    /// It is written only under the lock of the queue.
     is_full: AtomicBool,
     pacer: OnceLock<Arc<Pacer>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    frames: Pieces,
+    /// Whether one of them must not wait for the link's turn.
+    is_urgent: bool,
+    _waiting: Timing,
+}
+
+impl Queue {
+    fn may_wait(&self) -> bool {
+        !self.is_urgent && self.frames.len() < FULL_BATCH_BYTES
+    }
 }
 
 impl Outbox {
@@ -46,15 +60,29 @@ impl Outbox {
     }
 
     pub fn push(&self, frame: Pieces) {
-        let mut frames = self.frames.lock();
+        self.add(frame, false);
+    }
+
+    /// Like [`push`](Self::push), but all that is queued leaves without waiting for its turn.
+    pub fn push_urgently(&self, frame: Pieces) {
+        self.add(frame, true);
+    }
+
+    #[inline]
+    fn add(&self, frame: Pieces, is_urgent: bool) {
+        let mut queue = self.queue.lock();
         if self.is_closed.load(Relaxed) || frame.is_empty() {
             return;
         }
-        let was_empty = frames.is_empty();
-        frames.append(frame);
-        self.is_full.store(frames.len() >= FULL_BYTES, Relaxed);
-        drop(frames);
-        if was_empty {
+        let was_empty = queue.frames.is_empty();
+        if let Some(pacer) = self.pacer.get().filter(|_| was_empty) {
+            queue._waiting = pacer.waits.begin(Stage::Gap);
+        }
+        queue.frames.append(frame);
+        queue.is_urgent |= is_urgent;
+        self.is_full.store(queue.frames.len() >= FULL_BYTES, Relaxed);
+        drop(queue);
+        if was_empty || is_urgent {
             self.filled.notify_one();
         }
     }
@@ -66,9 +94,9 @@ impl Outbox {
     }
 
     fn take(&self) -> Pieces {
-        let frames = &mut *self.frames.lock();
+        let queue = &mut *self.queue.lock();
         self.is_full.store(false, Relaxed);
-        std::mem::take(frames)
+        std::mem::take(queue).frames
     }
 
     pub fn is_full(&self) -> bool {
@@ -77,18 +105,27 @@ impl Outbox {
 
     /// Waits for frames, and takes them once the next write is `due`.
     async fn next_batch(&self, due: &mut Option<Instant>) -> Pieces {
-        while self.frames.lock().is_empty() {
+        while self.queue.lock().frames.is_empty() {
             self.filled.notified().await;
         }
         if let Some(due) = due.filter(|&due| due > Instant::now())
-            && self.frames.lock().len() < FULL_BATCH_BYTES
+            && self.queue.lock().may_wait()
         {
-            sleep_until(due).await;
+            self.await_turn(due).await;
         } else if self.gathers || self.pacer.get().is_some() {
             tokio::task::yield_now().await;
         }
         *due = self.pacer.get().map(|pacer| pacer.spend(Instant::now()));
         self.take()
+    }
+
+    async fn await_turn(&self, due: Instant) {
+        while timeout_at(due, self.filled.notified()).await.is_ok() {
+            if !self.queue.lock().may_wait() {
+                return;
+            }
+        }
+        self.pacer.get().inspect(|pacer| pacer.waits.note(Stage::Timer, || due.elapsed()));
     }
 
     /// Waits until the outbox is not full. Only one task may wait.
@@ -127,7 +164,7 @@ impl Outbox {
             let stalled = async {
                 loop {
                     tokio::time::sleep(max_stall?).await;
-                    let is_sharing = batch.is_sharing() || self.frames.lock().is_sharing();
+                    let is_sharing = batch.is_sharing() || self.queue.lock().frames.is_sharing();
                     if !has_moved.swap(false, Relaxed) && is_sharing {
                         return Some(io::Error::new(
                             io::ErrorKind::TimedOut,

@@ -18,6 +18,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::Waits;
+
 /// The sends a second that a node may make, and that it aims for if it is short of time.
 const MOST_SENDS: u32 = 16_000;
 const SENDS_WHEN_BUSY: u32 = 5_000;
@@ -41,6 +43,7 @@ const MAX_REPLY_HOLD: Duration = Duration::from_millis(25);
 
 /// One node's pace of sends.
 pub struct Pacer {
+    pub waits: Waits,
     budget: Mutex<Budget>,
     reply_hold_micros: AtomicU32,
 }
@@ -63,17 +66,16 @@ pub struct Load {
     pub round_trip: Duration,
 }
 
-impl Default for Pacer {
-    fn default() -> Self {
+impl Pacer {
+    pub fn new(waits: Waits) -> Self {
         let (cost, least_gap) = (Duration::from_secs(1) / MOST_SENDS, Duration::ZERO);
         Pacer {
+            waits,
             budget: Mutex::new(Budget { cost, repaid: None, least_gap }),
             reply_hold_micros: AtomicU32::new(0),
         }
     }
-}
 
-impl Pacer {
     pub fn adapt(&self, Load { busy, threads, peers, round_trip }: Load) {
         let second = Duration::from_secs(USUAL_THREADS as u64) / threads.max(USUAL_THREADS) as u32;
         let strain = ((busy - STRAINED.0) / (STRAINED.1 - STRAINED.0)).clamp(0.0, 1.0);
@@ -114,7 +116,7 @@ mod tests {
     /// many milliseconds. Gives the sends, and a frame's mean wait.
     fn play(links: usize, frames: u32, (busy, trip_ms): (f32, u64)) -> (u32, Duration) {
         let (pacer, start, mut random) =
-            (Pacer::default(), Instant::now(), StdRng::seed_from_u64(1));
+            (Pacer::new(Waits::default()), Instant::now(), StdRng::seed_from_u64(1));
         pacer.adapt(Load {
             busy,
             threads: USUAL_THREADS,
@@ -167,7 +169,8 @@ mod tests {
     #[test]
     fn replies_to_clients_wait_only_while_the_node_is_busy_and_its_calls_wait_anyway() {
         let hold = |busy, trip_micros| {
-            let (pacer, round_trip) = (Pacer::default(), Duration::from_micros(trip_micros));
+            let (pacer, round_trip) =
+                (Pacer::new(Waits::default()), Duration::from_micros(trip_micros));
             pacer.adapt(Load { busy, threads: USUAL_THREADS, peers: 39, round_trip });
             (pacer.reply_hold().as_secs_f32() * 1e3).round()
         };

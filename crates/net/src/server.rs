@@ -93,12 +93,12 @@ impl Drop for DropHandlers {
 }
 
 impl Server {
-    pub fn new(traffic: Traffic, location: Address) -> Self {
+    pub fn new(host: &Host, location: Address) -> Self {
         Self {
-            traffic,
+            traffic: host.traffic().clone(),
             links: Links::default(),
-            pacer: Arc::default(),
-            lookout: Arc::default(),
+            pacer: Arc::new(Pacer::new(host.waits().clone())),
+            lookout: Arc::new(Lookout::new(host.waits().clone())),
             handlers: RwLock::default(),
             cluster: AtomicU64::new(0),
             stranger_refused: Mutex::default(),

@@ -59,7 +59,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub async fn serve(listener: Box<dyn Listener>, worker: Worker, max_connections: usize) {
     let open: Gauge = worker.host().metric("connections", "Open SQL connections");
     let unproven = PendingConnections::new(worker.host().max_pending());
-    let mut tasks = TaskPool::new(worker.threads());
+    let mut tasks = TaskPool::new(worker.threads(), worker.host().waits().clone());
     loop {
         let accepted = tokio::select! {
             biased;

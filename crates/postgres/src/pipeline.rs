@@ -115,7 +115,10 @@ impl Connection {
         if let Some(result) = self.session.await_next_read(began).now_or_never() {
             return result;
         }
-        let mut due = self.wire.hold_replies(began).map(|since| since + self.session.reply_hold());
+        let mut due = self
+            .wire
+            .hold_replies(began, || self.session.begin_hold())
+            .map(|since| since + self.session.reply_hold());
         let mut timer = pin!(sleep_until(due.unwrap_or(began + UNWATCHED)));
         let mut has_rung = timer.deadline() <= began;
         loop {

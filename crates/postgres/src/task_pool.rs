@@ -18,6 +18,7 @@ use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use slab::Slab;
 use thread_local::ThreadLocal;
+use weir_net::{Stage, Timing, Waits};
 use weir_types::fuel::Meter;
 
 /// Enough that their replies from other workers still come in batches.
@@ -38,9 +39,9 @@ pub(crate) struct TaskPool {
 }
 
 /// The connections that are waiting for a turn.
-#[derive(Default)]
 pub(crate) struct Crowd {
     ready: AtomicUsize,
+    waits: Waits,
     /// How many of each thread's latest turns have been light.
     light_turns: ThreadLocal<LightTurns>,
 }
@@ -73,7 +74,6 @@ impl Crowd {
     }
 }
 
-#[derive(Default)]
 struct SharedTask {
     /// Has each connection once at most.
     queue: Mutex<VecDeque<Turn>>,
@@ -84,7 +84,7 @@ struct SharedTask {
 
 enum Turn {
     First(Work),
-    Next(usize),
+    Next(usize, Timing),
 }
 
 /// Wakes one connection.
@@ -95,8 +95,10 @@ struct Slot {
 }
 
 impl TaskPool {
-    pub(crate) fn new(threads: usize) -> TaskPool {
-        TaskPool { tasks: Vec::new(), limit: threads * TASKS_PER_THREAD, crowd: Arc::default() }
+    pub(crate) fn new(threads: usize, waits: Waits) -> TaskPool {
+        let crowd =
+            Arc::new(Crowd { ready: AtomicUsize::new(0), waits, light_turns: ThreadLocal::new() });
+        TaskPool { tasks: Vec::new(), limit: threads * TASKS_PER_THREAD, crowd }
     }
 
     /// Runs `work` to its end, on the emptiest task.
@@ -107,7 +109,8 @@ impl TaskPool {
         {
             Some(task) => task,
             None => {
-                let task = SharedTask { crowd: self.crowd.clone(), ..SharedTask::default() };
+                let (queue, waker, connections) = Default::default();
+                let task = SharedTask { queue, waker, connections, crowd: self.crowd.clone() };
                 let task = self.tasks.push_mut(Arc::new(task));
                 tokio::spawn(task.clone().run());
                 task
@@ -141,7 +144,7 @@ impl SharedTask {
             drop(queue);
             self.crowd.ready.fetch_sub(1, Ordering::Relaxed);
             let number = match turn {
-                Turn::Next(number) => number,
+                Turn::Next(number, _ended) => number,
                 Turn::First(work) => {
                     let (task, number) = (self.clone(), slots.vacant_key());
                     let slot = Arc::new(Slot { task, number, is_queued: AtomicBool::new(false) });
@@ -157,7 +160,7 @@ impl SharedTask {
                 self.connections.fetch_sub(1, Ordering::Relaxed);
             } else if !is_second && slot.is_queued.load(Ordering::Relaxed) {
                 let is_own =
-                    |turn: &mut Turn| matches!(turn, Turn::Next(other) if *other == number);
+                    |turn: &mut Turn| matches!(turn, Turn::Next(other, _) if *other == number);
                 second_turn = self.queue.lock().pop_back_if(is_own);
             }
             self.crowd.note_turn(meter.spent());
@@ -174,7 +177,7 @@ impl Wake for Slot {
 
     fn wake_by_ref(self: &Arc<Self>) {
         if !self.is_queued.swap(true, Ordering::AcqRel) {
-            self.task.enqueue(Turn::Next(self.number));
+            self.task.enqueue(Turn::Next(self.number, self.task.crowd.waits.begin(Stage::Thread)));
         }
     }
 }
@@ -183,7 +186,7 @@ impl Wake for Slot {
 async fn busy_connections_all_get_turns_and_delay_another_task_by_one_turn_each() {
     const CONNECTIONS: usize = 100 * TASKS_PER_THREAD;
     const TURNS_EACH: usize = 3;
-    let (mut tasks, turns) = (TaskPool::new(1), Arc::new(AtomicUsize::new(0)));
+    let (mut tasks, turns) = (TaskPool::new(1, Waits::default()), Arc::new(AtomicUsize::new(0)));
     for _ in 0..CONNECTIONS {
         let turns = turns.clone();
         tasks.spawn(Box::pin(async move {
@@ -205,7 +208,8 @@ async fn busy_connections_all_get_turns_and_delay_another_task_by_one_turn_each(
 #[tokio::test]
 async fn replies_go_together_only_while_turns_are_light_and_never_wait_for_a_whole_queue() {
     for (fuel, expected) in [(0, LEAST_CROWD..=TASKS_PER_THREAD), (2 * LIGHT_FUEL, 1..=1)] {
-        let (mut tasks, unsent) = (TaskPool::new(1), Arc::new(AtomicUsize::new(0)));
+        let (mut tasks, unsent) =
+            (TaskPool::new(1, Waits::default()), Arc::new(AtomicUsize::new(0)));
         let (send, mut sent) = tokio::sync::mpsc::unbounded_channel();
         for _ in 0..10 * TASKS_PER_THREAD {
             let (crowd, unsent, send) = (tasks.crowd.clone(), unsent.clone(), send.clone());

@@ -19,6 +19,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
 use tokio::time::{Instant, Sleep, sleep, timeout, timeout_at};
+use weir_net::{Stage, Timing};
 use weir_txn::statement::Prepared;
 use weir_types::{Error, Lease, Position, Value};
 use weir_views::{Answer, ReadError, ViewQuery, Views, Wait};
@@ -67,6 +68,7 @@ struct Started {
     state: State,
     /// What it has of the lease.
     bytes: usize,
+    _behind: Timing,
 }
 
 impl Started {
@@ -138,6 +140,7 @@ impl Session {
             is_alone,
             state: State::Dropped,
             bytes: READ_BYTES + params_bytes,
+            _behind: Timing::default(),
         });
         true
     }
@@ -175,6 +178,11 @@ impl Session {
         self.worker.views().reply_hold()
     }
 
+    /// Begins to time the wait of those replies.
+    pub fn begin_hold(&self) -> Timing {
+        self.worker.host().waits().begin(Stage::Held)
+    }
+
     /// The error for a read, if it is next and was shed. It costs about what a hit does.
     pub fn try_refuse(
         &mut self,
@@ -206,6 +214,7 @@ impl Session {
             self.waited += since.elapsed();
             outcome?;
             self.worker.traffic().reads.record(since.elapsed());
+            self.worker.host().waits().note(Stage::Next, || since.elapsed());
         }
         Ok(())
     }
@@ -334,6 +343,7 @@ impl ReadsAhead {
         let wait = match begun {
             Ok(outcome) => {
                 self.expected = outcome.iter().fold(self.expected, |at, it| at.max(it.since));
+                self.queue[index]._behind = views.waits().begin(Stage::Behind);
                 return self.finish(index, State::Done(outcome));
             }
             Err(wait) => wait,
@@ -474,6 +484,7 @@ fn a_refusal_leaves_the_reads_behind_it_and_any_other_error_drops_them() {
             is_alone: true,
             state,
             bytes: 0,
+            _behind: Timing::default(),
         });
     }
     ahead.pop();
@@ -496,6 +507,7 @@ fn answers_are_kept_only_while_there_is_room_which_each_gives_back_in_its_turn()
             is_alone: true,
             state: State::Dropped,
             bytes: 0,
+            _behind: Timing::default(),
         });
         let mut rows = weir_types::Packer::with_capacity(0);
         rows.push(&[0; MAX_ANSWER_BYTES / 2]);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use weir_cluster::WorkerId;
-use weir_net::{Address, Call, Fate, Patience, Request, Slow};
+use weir_net::{Address, Call, Fate, Patience, Request, Slow, Stage};
 use weir_types::Position;
 
 use crate::Priority;
@@ -119,7 +119,9 @@ impl Reply<'_> {
         };
         remote.withdrawal.take_if(|_| answers.is_ok());
         remote.note(if answers.is_ok() { Fate::Answered } else { Fate::Failed });
-        remote.timed = None;
+        if remote.timed.take().is_some() {
+            remote.shared.endpoint.host().waits().note(Stage::Lookup, || remote.call.took());
+        }
         Poll::Ready(News::Ended(answers.ok()))
     }
 }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
-use weir_net::{Begun, Host, ThreadGroup};
+use weir_net::{Begun, Host, Stage, ThreadGroup, Waits};
 use weir_plan::Target;
 use weir_types::{Account, HashMap, Position, fuel};
 
@@ -66,6 +66,7 @@ pub struct Server {
     rows_pulled: Counter,
     rows_sent: Counter,
     shed: Counter,
+    waits: Waits,
 }
 
 /// Some blocking threads, and the queues for them.
@@ -106,6 +107,7 @@ impl Server {
             idle_threads: Threads::idle(&host, threads + 1),
             memory,
             waiting: Mutex::default(),
+            waits: host.waits().clone(),
             corruption: Mutex::default(),
             lookups: host.metric("store_lookups_served", "Pages of lookups read on this worker"),
             filed: host.metric("store_lookups_from_files", "Those that no segment could answer"),
@@ -211,6 +213,7 @@ impl Server {
         let read = move |server: &Self| {
             server.on_lease(|| server.read((&version, at), is_idle, &questions, budget, allowance))
         };
+        let _reading = (priority == Priority::Miss).then(|| self.waits.begin(Stage::ReplicaThread));
         let answers = self.in_turn((threads, priority), read).await??;
         // Only as the reply to a whole request does this tell the asker that there is progress.
         match answers.first() {
@@ -383,6 +386,7 @@ impl Server {
     }
 
     async fn version(&self, at: Position) -> Result<Arc<Version>, Declined> {
+        let _lagging = self.waits.begin(Stage::ReplicaStream);
         self.history.wait_for(at, PATIENCE).await.map_err(|absent| match absent {
             Absent::Behind if self.history.is_applying() => Declined::Applying,
             Absent::Behind => Declined::Behind,

@@ -17,6 +17,7 @@ use futures::FutureExt;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use weir_dataflow::ENTRY_BYTES;
+use weir_net::{Stage, Waits};
 use weir_types::{Position, Value};
 
 use crate::answers::{Name, Verdict};
@@ -141,6 +142,12 @@ impl Views {
         self.0.shards.endpoint().reply_hold()
     }
 
+    /// Where this worker's reads wait.
+    #[inline]
+    pub fn waits(&self) -> &Waits {
+        self.0.shards.endpoint().host().waits()
+    }
+
     /// About how soon a read that is away may need [`finish_read`](Self::finish_read).
     pub fn hedge_delay(&self) -> Duration {
         self.0.shards.endpoint().hedge_delay()
@@ -216,6 +223,7 @@ impl Views {
                     claim = Claim::Turn;
                 }
                 Obstacle::Flight(mut flight) => {
+                    let _filling = self.waits().begin(Stage::Fill);
                     let outcome =
                         flight.changed().await.ok().and_then(|()| flight.borrow().clone());
                     match outcome {
@@ -299,6 +307,7 @@ impl Views {
     }
 
     async fn await_turn(&self, turn: Turn) -> Result<(), ReadError> {
+        let _queued = self.waits().begin(Stage::Turn);
         if scheduler::comes_in_time(turn, || self.0.shards.held_by_writes()).await {
             return Ok(());
         }

@@ -24,7 +24,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, timeout};
-use weir_net::{Socket, Tls, Trust};
+use weir_net::{Socket, Timing, Tls, Trust};
 use weir_session::{
     AdmissionQueue, Interrupt, Lease, QUEUED_ROW_BYTES, Session, TransactionStatus,
 };
@@ -76,7 +76,7 @@ pub(crate) struct Wire {
     /// How much of `output` is whole replies, which its client could act on.
     reply_bytes: usize,
     /// When the first of those began to wait for a later one.
-    held_since: Option<Instant>,
+    held_since: Option<(Instant, Timing)>,
     /// Set once nothing more can be understood or delivered.
     broken: bool,
 }
@@ -250,8 +250,12 @@ impl Wire {
     }
 
     /// Notes that the finished replies are waiting `now`, and says since when the first has been, if there are any.
-    pub(crate) fn hold_replies(&mut self, now: Instant) -> Option<Instant> {
-        self.has_replies().then(|| *self.held_since.get_or_insert(now))
+    pub(crate) fn hold_replies(
+        &mut self,
+        now: Instant,
+        timing: impl FnOnce() -> Timing,
+    ) -> Option<Instant> {
+        self.has_replies().then(|| self.held_since.get_or_insert_with(|| (now, timing())).0)
     }
 
     pub(crate) fn has_replies(&self) -> bool {

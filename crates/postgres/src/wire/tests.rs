@@ -89,9 +89,9 @@ async fn replies_are_held_since_the_first_that_has_not_been_sent() {
     let [first, second, third] = [1, 2, 3].map(|ms| Instant::now() + Duration::from_millis(ms));
     let reply = |wire: &mut Wire, now| {
         wire.ready(TransactionStatus::Idle);
-        wire.hold_replies(now)
+        wire.hold_replies(now, Default::default)
     };
-    assert_eq!(wire.hold_replies(first), None);
+    assert_eq!(wire.hold_replies(first, Default::default), None);
     assert_eq!([second, third].map(|now| reply(&mut wire, now)), [Some(second); 2]);
     wire.flush_replies().await.unwrap();
     assert_eq!(reply(&mut wire, third), Some(third));

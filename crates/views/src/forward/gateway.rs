@@ -9,7 +9,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::time::timeout;
-use weir_net::{Call, CallError, Fate, Patience, Slow};
+use weir_net::{Call, CallError, Fate, Patience, Slow, Stage};
 use weir_planted::Bug;
 use weir_types::{Position, Value};
 
@@ -229,6 +229,7 @@ impl Views {
     }
 
     fn note_fate(&self, Forward { route, call, .. }: &Forward, fate: Fate) {
+        self.waits().note(Stage::Forward, || call.took());
         if route.slot.is_some() {
             self.0.homes.promptness.note(route.home, call.sent(), call.took(), fate);
         }

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU32;
 
 use futures::FutureExt;
 use tokio::time::timeout;
-use weir_net::Begun;
+use weir_net::{Begun, Stage};
 use weir_plan::{Catalog, Query};
 use weir_types::{Value, blocking};
 
@@ -64,7 +64,9 @@ impl Views {
         let ForwardedRead { fingerprint, query, catalog_version, params, floor, ceiling } = read;
         // The gateway is not behind, so it had better compute the answer itself.
         let patience = self.0.shards.endpoint().hedge_delay().max(LEAST_LAG_PATIENCE);
+        let lagging = self.waits().begin(Stage::HomeStream);
         let step = timeout(patience, self.step_within(floor, ceiling)).await;
+        drop(lagging);
         let catalog = step.map_err(|_| Unhosted::NotNow)?.state.catalog.clone();
         if catalog.version() != catalog_version {
             return Err(Unhosted::NotNow);
@@ -84,6 +86,7 @@ impl Views {
         bounds: Bounds,
         obstacle: Obstacle,
     ) -> Hosted {
+        let _filling = self.waits().begin(Stage::HomeFill);
         let outcome = timeout(HOME_PATIENCE, self.overcome(query, params, bounds, obstacle)).await;
         reply_of(query, outcome.map_err(|_| Unhosted::NotNow)?)
     }
