@@ -14,4 +14,4 @@ the *front*: what the median worker has, and also some live replica of every sha
 
 **Cost.** A skewed load goes at the pace of its shard, and other writes wait with it. Where a shard has two live replicas, the slower sets the pace of bulk writes until it is marked down.
 If every live replica of a shard is stuck but still reports, all writes wait.
-Pacing can keep that slower replica within the 3 s, so that it is never marked down: one at a tenth of its speed held bulk writes to about a quarter, and small ones beside them for up to 3 s.
+Pacing can keep that slower replica within the 3 s, so that it is never marked down: one at a tenth of its speed held bulk writes to about a quarter, and small ones beside them for up to 3 s. Small writes have since been [let past](../two-lanes-of-writes.md).

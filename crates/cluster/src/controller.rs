@@ -219,7 +219,7 @@ impl Controller {
         applied.sort_unstable();
         let median = applied.get(applied.len() / 2).copied().unwrap_or(committed);
         let report = |worker| self.reports.recent(placement.address(worker), now);
-        let readable = placement.applied_by(1, |worker| Some(report(worker)?.progress.applied));
+        let readable = placement.applied_by(|_| 1, |worker| Some(report(worker)?.progress.applied));
         let front = readable.map_or(median, |readable| readable.min(median));
         self.marks.push_back(Mark { at: now, committed, front });
         while self.marks.get(1).is_some_and(|second| second.at + STRAGGLING <= now) {

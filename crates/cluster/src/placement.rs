@@ -10,7 +10,7 @@ use std::{fmt, sync::Arc};
 use serde::{Deserialize, Serialize};
 use weir_format::Version;
 use weir_net::Address;
-use weir_types::{Error, Key, Position, Result, ShardId, SqlState};
+use weir_types::{Error, Key, Result, ShardId, SqlState};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::homes::Homes;
@@ -317,19 +317,19 @@ impl Placement {
         serving.map(|replica| replica.worker).filter(|&worker| self.is_up(worker))
     }
 
-    /// The last position that `count` live replicas of every shard have applied, or all of them where there
-    /// are fewer. Workers of which `applied` knows nothing are left out.
-    pub fn applied_by(
+    /// How far some live replicas of every shard have applied: at least one, and the `count` for so many as it has.
+    /// Workers of which `applied` knows nothing are left out.
+    pub fn applied_by<P: Copy + Ord>(
         &self,
-        count: usize,
-        applied: impl Fn(WorkerId) -> Option<Position>,
-    ) -> Option<Position> {
+        count: impl Fn(usize) -> usize,
+        applied: impl Fn(WorkerId) -> Option<P>,
+    ) -> Option<P> {
         let mut positions = Vec::new();
         let of_shard = |(shard, _)| {
             positions.clear();
             positions.extend(self.live_replicas(shard).filter_map(&applied));
             positions.sort_unstable();
-            positions.iter().rev().take(count).next_back().copied()
+            positions.iter().rev().take(count(positions.len()).max(1)).next_back().copied()
         };
         self.shards().filter_map(of_shard).min()
     }

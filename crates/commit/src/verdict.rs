@@ -126,4 +126,10 @@ impl Envelope {
             commit_request,
         }
     }
+
+    /// Whether it has many rows. Such writes wait for slow workers more than others do, and so in queues of their own.
+    pub fn is_bulk(&self) -> bool {
+        const LEAST_BYTES: usize = 4 << 10;
+        !self.has_commands && self.commit_request.size() >= LEAST_BYTES
+    }
 }

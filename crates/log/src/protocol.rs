@@ -375,6 +375,27 @@ impl Ticket {
     }
 }
 
+/// One thing for small writes and commands, and another for [bulk](Envelope::is_bulk) writes, which must not hold those up.
+#[derive(Clone)]
+pub struct Lanes<T> {
+    pub small: T,
+    pub bulk: T,
+}
+
+impl<T> Lanes<T> {
+    pub fn of(&self, envelope: &Envelope) -> &T {
+        if envelope.is_bulk() { &self.bulk } else { &self.small }
+    }
+}
+
+impl Lanes<mpsc::Sender<Ticket>> {
+    /// Two queues with room for so many tickets each.
+    pub fn queues(room: usize) -> (Self, Lanes<mpsc::Receiver<Ticket>>) {
+        let (small, bulk) = (mpsc::channel(room), mpsc::channel(room));
+        (Lanes { small: small.0, bulk: bulk.0 }, Lanes { small: small.1, bulk: bulk.1 })
+    }
+}
+
 impl Submit {
     /// Answers the request by putting each commit request in the queue chosen for it.
     pub async fn answer<'a>(

@@ -45,7 +45,9 @@ use crate::fan_out::FanOut;
 use crate::folder_mark::Commit;
 use crate::freshness::{Proofs, SPREAD};
 use crate::pace::Meter;
-use crate::protocol::{Beat, Confirm, Confirmed, Fetch, Fetched, Parting, Refusal, Submit, Ticket};
+use crate::protocol::{
+    Beat, Confirm, Confirmed, Fetch, Fetched, Lanes, Parting, Refusal, Submit, Ticket,
+};
 use crate::size::capacity_of;
 use crate::voter::intake::Intake;
 
@@ -123,7 +125,7 @@ struct Shared {
     parent: watch::Sender<Option<Address>>,
     complaints: Mutex<BTreeMap<Address, String>>,
     news: Mutex<News>,
-    commit_requests: mpsc::Sender<Ticket>,
+    commit_requests: Lanes<mpsc::Sender<Ticket>>,
     draws: mpsc::Sender<draws::Wish>,
     locks: LockLease,
     origin: u64,
@@ -157,7 +159,7 @@ impl Stream {
     ) -> Self {
         let (position, time, state) = from.unwrap_or_default();
         let (address, incarnation) = (endpoint.address().clone(), host.wall_clock_micros());
-        let (commit_requests, queue) = mpsc::channel(QUEUED_COMMIT_REQUESTS);
+        let (commit_requests, queued) = Lanes::queues(QUEUED_COMMIT_REQUESTS);
         let (draws, wishes) = mpsc::channel(draws::QUEUED_DRAWS);
         let route = Mutex::new(Route::new(address.clone(), config.voters));
         let (zone, progress) = (config.zone, Progress::default());
@@ -228,7 +230,8 @@ impl Stream {
         tokio::spawn(shared.clone().forward_draws(wishes));
         shared.start_lock_calls();
         shared.start_following();
-        tokio::spawn(shared.clone().forward_commit_requests(queue));
+        tokio::spawn(shared.clone().forward_commit_requests(queued.small));
+        tokio::spawn(shared.clone().forward_commit_requests(queued.bulk));
         Self(shared)
     }
 
@@ -588,7 +591,7 @@ impl Shared {
             let (queue, intake) = (queue.clone(), intake.clone());
             async move {
                 let Some(_stay) = intake.admit_relayed(&request) else { return Vec::new() };
-                request.answer(|_| &queue).await
+                request.answer(|envelope| queue.of(envelope)).await
             }
         });
     }

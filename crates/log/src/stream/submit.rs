@@ -100,6 +100,7 @@ impl Shared {
         stop: impl Future<Output = Error>,
     ) -> Verdict {
         let (mut pause, mut stop, mut reason) = (MIN_DEFERRAL, std::pin::pin!(stop), None);
+        let queue = self.commit_requests.of(&envelope);
         loop {
             let (sent_after, sent) = (self.window.head().position, Instant::now());
             let proof = self.proofs.newest();
@@ -107,7 +108,7 @@ impl Shared {
             // This follows the choice of its expiry, so that no pause gives a new lifetime to a request that is not wanted.
             reason = reason.or_else(|| stop.as_mut().now_or_never());
             envelope.is_withdrawn = reason.is_some();
-            match Ticket::take(envelope.clone(), &self.commit_requests).await.await {
+            match Ticket::take(envelope.clone(), queue).await.await {
                 Ok(Err(Refusal::Deferred)) => {
                     envelope.unjudged = envelope.unjudged.max(sent_after);
                     // A slow link or a long queue must not outlast every copy.
@@ -123,7 +124,7 @@ impl Shared {
                     return Err(reason.map_or(refusal, Refusal::Rejected));
                 }
                 Ok(verdict) => return verdict,
-                Err(_) if self.commit_requests.is_closed() => return Err(Refusal::Unknown),
+                Err(_) if queue.is_closed() => return Err(Refusal::Unknown),
                 Err(_) => {}
             }
         }

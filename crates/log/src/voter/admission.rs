@@ -6,9 +6,12 @@
 //! was applied in the last [`HORIZON`]. While the workers keep up, that allowance grows with each
 //! report. When they cannot, it holds their backlog near the horizon, whatever their speed.
 //!
-//! An entry counts as applied once most workers have it, and most live replicas of every shard: a load
-//! that falls on one shard is nothing to all the other workers. Those that are down set no pace, but are
-//! left [`Headroom`] to catch up in. A worker has an entry once both its store and its views do.
+//! An entry counts as applied once most workers have it, and enough live replicas of every shard: a load
+//! that falls on one shard is nothing to all the other workers. A worker has an entry once both its store and its views do.
+//!
+//! There are two backlogs. That of all writes leaves out each shard's slowest replica, so no one worker holds up every writer.
+//! That of [bulk](weir_commit::Envelope::is_bulk) writes goes by most replicas, even if only two are left, since those writes
+//! can outrun any worker. They also leave those that are down [`Headroom`] to catch up in.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -25,42 +28,98 @@ const HORIZON: Duration = Duration::from_millis(500);
 const MIN_BYTES: u64 = 2 << 20;
 const MIN_BYTES_PER_WORKER: u64 = 64 << 10;
 
-/// Work is counted from the start of the term.
+/// Why writes wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Closure {
+    pub is_for_bulk_only: bool,
+    /// The one that sets the pace. There is none if many are behind, or writers leave headroom.
+    pub worker: Option<WorkerId>,
+}
+
 #[derive(Default)]
 pub struct Admission {
-    proposed: u64,
-    /// The count after each entry that the workers have not applied, oldest first.
-    backlog: VecDeque<(Position, u64)>,
-    /// The count and the position that they had applied, at times reaching just past the horizon.
-    applied: VecDeque<(Instant, u64, Position)>,
+    all: Backlog,
+    bulk: Backlog,
     workers: u64,
     headroom: Headroom,
 }
 
 impl Admission {
-    pub fn propose(&mut self, position: Position, work: u64, now: Instant) {
-        self.proposed += work;
-        self.backlog.push_back((position, self.proposed));
-        self.headroom.propose(position, work, now);
+    /// Notes an entry's `work`, of which `bulk_work` is that of bulk writes.
+    pub fn propose(&mut self, position: Position, work: u64, bulk_work: u64, now: Instant) {
+        self.all.propose(position, work);
+        self.bulk.propose(position, bulk_work);
+        self.headroom.propose(position, bulk_work, now);
     }
 
     /// Takes in the `positions` applied by the workers that are reporting. A lone straggler holds no one
-    /// back, and nor do the slowest quarter, unless they are most of some shard's live replicas.
+    /// back, and nor do the slowest quarter, unless they are too many of some shard's live replicas.
     pub fn observe(
         &mut self,
         placement: &Placement,
         positions: impl Fn(WorkerId) -> Option<Position>,
         now: Instant,
     ) {
-        let mut up = Vec::from_iter(placement.up_workers().iter().filter_map(|&id| positions(id)));
+        let progress = |worker| Some((positions(worker)?, worker));
+        let mut up = Vec::from_iter(placement.up_workers().iter().copied().filter_map(progress));
         up.sort_unstable();
         self.workers = up.len() as u64;
         let of_workers = up.get((up.len() / 4).max(1)).or(up.first()).copied();
-        let of_shards = placement.applied_by(placement.replication() / 2 + 1, &positions);
-        let pace = of_workers.into_iter().chain(of_shards).min();
+        let most = placement.replication() / 2 + 1;
+        let pace = |spared| {
+            let count = |live: usize| most.min(live.saturating_sub(spared));
+            of_workers.into_iter().chain(placement.applied_by(count, progress)).min()
+        };
+        self.all.observe(pace(1), now);
+        self.bulk.observe(pace(0), now);
+
+        // One may be down for another reason. If it keeps up, its rate is only that of the writers.
+        let (.., earlier_pace) = self.bulk.applied[0];
+        let down = placement.down_workers().filter_map(|worker| Some((worker, positions(worker)?)));
+        let behind = down.filter(|&(_, position)| position < earlier_pace);
+        self.headroom.observe(behind, self.least_allowance() as f64 / HORIZON.as_secs_f64(), now);
+    }
+
+    /// `None` if any write may be proposed.
+    pub fn closure(&self, now: Instant) -> Option<Closure> {
+        let of = |backlog: &Backlog, is_for_bulk_only| {
+            let is_full = !backlog.has_room(self.least_allowance());
+            is_full.then_some(Closure { is_for_bulk_only, worker: backlog.pacer })
+        };
+        let headroom = Closure { is_for_bulk_only: true, worker: None };
+        of(&self.all, false)
+            .or_else(|| of(&self.bulk, true))
+            .or_else(|| (!self.headroom.has_room(now)).then_some(headroom))
+    }
+
+    fn least_allowance(&self) -> u64 {
+        MIN_BYTES + MIN_BYTES_PER_WORKER * self.workers
+    }
+}
+
+/// Work is counted from the start of the term.
+#[derive(Default)]
+struct Backlog {
+    proposed: u64,
+    /// The count after each entry that the workers have not applied, oldest first.
+    entries: VecDeque<(Position, u64)>,
+    /// The count and the position that they had applied, at times reaching just past the horizon.
+    applied: VecDeque<(Instant, u64, Position)>,
+    pacer: Option<WorkerId>,
+}
+
+impl Backlog {
+    fn propose(&mut self, position: Position, work: u64) {
+        self.proposed += work;
+        self.entries.push_back((position, self.proposed));
+    }
+
+    fn observe(&mut self, pace: Option<(Position, WorkerId)>, now: Instant) {
+        let (pace, pacer) = pace.unzip();
+        self.pacer = pacer;
         let mut applied = self.applied.back().map_or(0, |&(_, count, _)| count);
         while let Some((_, count)) =
-            self.backlog.pop_front_if(|(at, _)| pace.is_none_or(|p| *at <= p))
+            self.entries.pop_front_if(|(at, _)| pace.is_none_or(|p| *at <= p))
         {
             applied = count;
         }
@@ -68,24 +127,12 @@ impl Admission {
         while self.applied.get(1).is_some_and(|&(at, ..)| at + HORIZON <= now) {
             self.applied.pop_front();
         }
-
-        // One may be down for another reason. If it keeps up, its rate is only that of the writers.
-        let (.., earlier_pace) = self.applied[0];
-        let down = placement.workers.iter().filter(|(_, member)| !member.up);
-        let down = down.filter_map(|(&worker, _)| Some((worker, positions(worker)?)));
-        let behind = down.filter(|&(_, position)| position < earlier_pace);
-        self.headroom.observe(behind, self.least_allowance() as f64 / HORIZON.as_secs_f64(), now);
     }
 
-    pub fn has_room(&self, now: Instant) -> bool {
+    fn has_room(&self, least_allowance: u64) -> bool {
         let count = |sample: Option<&(Instant, u64, _)>| sample.map_or(0, |&(_, count, _)| count);
         let (earlier, applied) = (count(self.applied.front()), count(self.applied.back()));
-        let allowance = (applied - earlier).max(self.least_allowance());
-        self.proposed - applied < allowance && self.headroom.has_room(now)
-    }
-
-    fn least_allowance(&self) -> u64 {
-        MIN_BYTES + MIN_BYTES_PER_WORKER * self.workers
+        self.proposed - applied < (applied - earlier).max(least_allowance)
     }
 }
 
@@ -105,6 +152,7 @@ mod tests {
         now: Instant,
         head: u64,
         history: VecDeque<Vec<Position>>,
+        is_bulk: bool,
     }
 
     impl Load {
@@ -113,7 +161,7 @@ mod tests {
             state.apply_command(&Command::Init { id: 1, voters: vec![], workers: workers as u32 });
             let history = vec![vec![Position(0); workers]; 20].into();
             let (admission, now) = (Admission::default(), Instant::now());
-            let mut load = Self { state, admission, now, head: 0, history };
+            let mut load = Self { state, admission, now, head: 0, history, is_bulk: true };
             (0..workers)
                 .for_each(|n| load.adjust(Adjustment::Join(format!("w{n}").into(), "".into())));
             let ids = Vec::from_iter(load.state.placement.workers.keys().copied());
@@ -149,9 +197,11 @@ mod tests {
                 let reported = self.history.pop_front().unwrap();
                 let position = |id| Some(reported[ids.binary_search(&id).unwrap()]);
                 self.admission.observe(&self.state.placement, position, self.now);
-                while self.admission.has_room(self.now) {
+                let passes = |it: Closure| it.is_for_bulk_only && !self.is_bulk;
+                let bulk_work = ENTRY_BYTES * u64::from(self.is_bulk);
+                while self.admission.closure(self.now).is_none_or(passes) {
                     self.head += 1;
-                    self.admission.propose(Position(self.head), ENTRY_BYTES, self.now);
+                    self.admission.propose(Position(self.head), ENTRY_BYTES, bulk_work, self.now);
                 }
                 let applied = self.history.back().unwrap().iter().zip(speeds);
                 let applied = applied.map(|(at, speed)| Position(self.head.min(at.0 + speed)));
@@ -191,6 +241,32 @@ mod tests {
         let mut speeds = [30; 16];
         speeds[13..].fill(2);
         assert_eq!(saturate(&speeds), saturate(&[2; 16]));
+    }
+
+    #[test]
+    fn the_slower_of_two_live_replicas_paces_only_bulk_writes() {
+        let written = |is_bulk, slower| {
+            let mut load = Load { is_bulk, ..Load::new(16) };
+            load.adjust(Adjustment::Down(load.last_worker()));
+            let mut speeds = [30; 16];
+            (speeds[14], speeds[15]) = (slower, 0);
+            load.run(&speeds);
+            (load.head, load.admission.closure(load.now).unwrap().worker)
+        };
+        assert_eq!(written(false, 1).0, written(false, 30).0);
+        let (bulk, pacer) = written(true, 1);
+        assert!(bulk < 1100, "{bulk}");
+        assert_eq!(pacer, Load::new(16).state.placement.workers.keys().nth(14).copied());
+    }
+
+    #[test]
+    fn small_writes_wait_for_the_only_live_replica_that_keeps_up() {
+        let mut load = Load { is_bulk: false, ..Load::new(16) };
+        load.adjust(Adjustment::Down(load.last_worker()));
+        let mut speeds = [30; 16];
+        speeds[13..].copy_from_slice(&[2, 1, 0]);
+        load.run(&speeds);
+        assert!((1700..2100).contains(&load.head), "{}", load.head);
     }
 
     #[test]

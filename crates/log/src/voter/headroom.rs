@@ -3,7 +3,7 @@
 //! Writers that go as fast as the workers can apply leave one that is behind nothing to gain with. So
 //! they get half the rate at which it is applying, and it catches up in about twice the time that its
 //! backlog takes. One that is stuck, or far slower than the writers were, is not waited for.
-//! Rates are of [work](weir_cluster::Entry::work) in a second.
+//! Rates are of their [work](weir_cluster::Entry::work) in a second.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -72,7 +72,7 @@ impl Headroom {
             self.behind.entry(worker).or_insert((sighting, sighting)).1 = sighting;
         }
         let elapsed = now - *self.period_began.get_or_insert(now);
-        if elapsed < PERIOD || self.head.1 == 0 {
+        if elapsed < PERIOD || self.head.0 == Position(0) {
             return;
         }
         let work = self.head.1 - self.samples.back().map_or(0, |&(_, work)| work);

@@ -16,7 +16,7 @@ use weir_net::{Address, Endpoint, Host};
 use weir_types::Position;
 
 use super::Member;
-use super::admission::Admission;
+use super::admission::{Admission, Closure};
 use super::draws::Blocks;
 use super::expiries::Expiries;
 use super::idling::Disks;
@@ -30,8 +30,8 @@ use crate::fan_out::FanOut;
 use crate::freshness::{Moment, Proof, Proofs, SPREAD};
 use crate::pace;
 use crate::protocol::{
-    CallLocks, CompareHead, Confirm, Confirmed, Envelope, HOLD, Parting, ReadIndex, Submit, Ticket,
-    Verdict,
+    CallLocks, CompareHead, Confirm, Confirmed, Envelope, HOLD, Lanes, Parting, ReadIndex, Submit,
+    Ticket, Verdict,
 };
 
 const PROOF_INTERVAL: Duration = Duration::from_millis(100);
@@ -84,7 +84,7 @@ pub struct Leadership {
     pub host: Host,
     pub member: Member,
     commands: mpsc::Sender<Ticket>,
-    writes: mpsc::Sender<Ticket>,
+    writes: Lanes<mpsc::Sender<Ticket>>,
     locks: mpsc::Sender<LockTicket>,
     polls: mpsc::Sender<LockTicket>,
     proofs: Proofs,
@@ -102,7 +102,7 @@ pub struct Leadership {
     placed: Mutex<(u64, Instant)>,
     pub admission: Mutex<Admission>,
     pub blocks: Blocks,
-    intake: Intake,
+    intake: Lanes<Intake>,
     lock_intake: Intake,
     max_unwritten_bytes: u64,
     /// The count of this voter's bytes at which most disks have only their reserve left.
@@ -113,7 +113,7 @@ pub struct Leadership {
 impl Leadership {
     pub fn new(id: LeaderId, host: Host, member: Member, intake_bytes: usize) -> (Self, Queues) {
         let (commands, queued_commands) = mpsc::channel(QUEUED_COMMIT_REQUESTS);
-        let (writes, queued_writes) = mpsc::channel(QUEUED_COMMIT_REQUESTS);
+        let (writes, queued_writes) = Lanes::queues(QUEUED_COMMIT_REQUESTS);
         let (locks, queued_locks) = mpsc::channel(QUEUED_LOCK_CALLS);
         let (polls, queued_polls) = mpsc::channel(QUEUED_LOCK_CALLS);
         let voters = member.ledger.applied().voters.seats().len();
@@ -139,7 +139,7 @@ impl Leadership {
             placed: Mutex::new((0, Instant::now())),
             admission: Mutex::default(),
             blocks: Blocks::default(),
-            intake: Intake::new(intake_bytes),
+            intake: Lanes { small: Intake::new(intake_bytes / 2), bulk: Intake::new(intake_bytes) },
             lock_intake: Intake::new(intake_bytes.min(MAX_LOCK_CALL_BYTES)),
             max_unwritten_bytes: intake_bytes as u64,
             last_byte,
@@ -275,10 +275,10 @@ impl Leadership {
     }
 
     pub async fn submit(&self, request: Submit) -> Vec<Option<Verdict>> {
-        let Some(_stay) = self.intake.admit(&request) else { return Vec::new() };
-        request
-            .answer(|envelope| if envelope.has_commands { &self.commands } else { &self.writes })
-            .await
+        let has_bulk = request.0.iter().any(Envelope::is_bulk);
+        let intake = if has_bulk { &self.intake.bulk } else { &self.intake.small };
+        let Some(_stay) = intake.admit(&request) else { return Vec::new() };
+        request.answer(|it| if it.has_commands { &self.commands } else { self.writes.of(it) }).await
     }
 
     pub async fn call_locks(&self, request: CallLocks) -> Option<LockReply> {
@@ -444,6 +444,23 @@ impl Leadership {
             (heard.at.elapsed() < REPORTING).then_some(heard.applied)
         };
         self.admission.lock().observe(&state.placement, applied, Instant::now());
+    }
+
+    /// Why writes, or only bulk ones, are to wait for the workers.
+    pub fn closure(&self) -> Option<Closure> {
+        let lagging = Closure { is_for_bulk_only: false, worker: None };
+        let lagging = self.policy().slow_writers.then_some(lagging);
+        lagging.or_else(|| self.admission.lock().closure(Instant::now()))
+    }
+
+    /// Counts the `time` for which there has been a `closure`.
+    pub fn count_closure(&self, closure: Closure, time: Duration) {
+        let placement = &self.member.ledger.applied().state.placement;
+        let member = closure.worker.and_then(|worker| placement.workers.get(&worker));
+        let worker = member.map_or("", |it| it.address.as_str());
+        let writes = if closure.is_for_bulk_only { "bulk" } else { "all" };
+        let labels = [("writes", writes.into()), ("worker", worker.into())];
+        self.member.metrics.closed.get_or_create(&labels).inc_by(time.as_secs_f64());
     }
 
     /// Gathers what each member last said of its disk, however long ago.

@@ -50,7 +50,7 @@ use ledger::Ledger;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use peers::Peers;
-use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
 pub use receipt::ReceiptFile;
 use receipt::Receipts;
 use recovery::Recovery;
@@ -145,6 +145,7 @@ struct Metrics {
     term: Gauge,
     leading: Gauge,
     slowing_writers: Gauge,
+    closed: Family<[(&'static str, String); 2], Counter<f64>>,
     entries: Counter,
     commit_requests: Counter,
     conflicts: Counter,
@@ -158,6 +159,10 @@ impl Metrics {
             term: host.metric("log_term", "The Raft term, counted within the epoch"),
             leading: host.metric("log_leading", "1 while this voter leads"),
             slowing_writers: host.metric("log_slowing_writers", "1 while writes wait for workers"),
+            closed: host.metric(
+                "log_closed_seconds",
+                "How long all writes, or only bulk ones, had to wait, by the worker that set the pace",
+            ),
             entries: host.metric("log_entries", "Entries proposed by this voter"),
             commit_requests: host
                 .metric("log_submissions", "Commit requests checked by this voter"),

@@ -20,6 +20,7 @@ const OVERLAP_INTERVAL: Duration = Duration::from_millis(2);
 pub struct NextEntry {
     tickets: Vec<Ticket>,
     bytes: usize,
+    has_bulk: bool,
     /// Whether others may be waiting for the locks of one of its writes.
     is_urgent: bool,
     /// How many more writes are expected, and until when.
@@ -31,8 +32,14 @@ impl NextEntry {
         self.bytes >= BATCH_BYTES
     }
 
+    /// One bulk write always fits, so that small ones cannot starve it.
+    pub fn takes_bulk(&self) -> bool {
+        !self.has_bulk || !self.is_full()
+    }
+
     pub fn add(&mut self, ticket: Ticket, has_lock_waiters: bool) {
         self.bytes += ticket.envelope.commit_request.size();
+        self.has_bulk |= ticket.envelope.is_bulk();
         self.is_urgent |= has_lock_waiters && ticket.envelope.releases_locks;
         self.tickets.push(ticket);
         self.expected =

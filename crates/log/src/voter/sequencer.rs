@@ -21,7 +21,7 @@ use super::lock_polls::{LockPolls, LockTicket};
 use super::next_entry::NextEntry;
 use super::types::LogId;
 use crate::encoded::{Encoded, process};
-use crate::protocol::{Refusal, Ticket, Verdict};
+use crate::protocol::{Envelope, Lanes, Refusal, Ticket, Verdict};
 
 const ENTRIES_IN_FLIGHT: usize = 8;
 /// Commands are counted apart. They cannot share an entry, so on a slow log a few migrations would fill every place.
@@ -40,7 +40,7 @@ const IDLE_POLL: Duration = Duration::from_secs(1);
 pub struct Queues {
     /// Each gets an entry to itself, and none waits for slow workers: it may be what cures them.
     pub commands: mpsc::Receiver<Ticket>,
-    pub writes: mpsc::Receiver<Ticket>,
+    pub writes: Lanes<mpsc::Receiver<Ticket>>,
     /// Calls about locks, which are answered between entries. Those that only poll renew leases, and go before all else.
     pub locks: mpsc::Receiver<LockTicket>,
     pub polls: mpsc::Receiver<LockTicket>,
@@ -91,6 +91,7 @@ impl<'a> Sequencer<'a> {
         // Writes that wait for the disks. Other entries go on, since they may be what makes room.
         let mut held = Vec::new();
         let (mut next, mut last_paced) = (NextEntry::default(), Instant::now());
+        let mut closed = None;
         loop {
             self.serve_locks(queues).await;
             let policy = self.leadership.policy();
@@ -100,9 +101,12 @@ impl<'a> Sequencer<'a> {
                 self.propose(std::mem::take(&mut held), policy.floor).await?;
                 continue;
             }
-            let is_admitted = held.is_empty()
-                && !policy.slow_writers
-                && self.leadership.admission.lock().has_room(Instant::now());
+            let (closure, now) = (self.leadership.closure(), Instant::now());
+            if let Some((closure, since)) = std::mem::replace(&mut closed, closure.zip(Some(now))) {
+                self.leadership.count_closure(closure, now - since);
+            }
+            let is_admitted = held.is_empty() && closure.is_none_or(|it| it.is_for_bulk_only);
+            let is_bulk_admitted = held.is_empty() && closure.is_none();
             let due = next.due(policy.interval, (self.last_proposed, self.in_flight.is_empty()));
             let idle = self.idling.interval(&self.leadership.disks(), policy.floor);
             let idle = if self.checker.lock().needs_entry() { policy.interval } else { idle };
@@ -120,12 +124,16 @@ impl<'a> Sequencer<'a> {
                     continue;
                 }
                 ticket = queues.commands.recv(), if commands < COMMANDS_IN_FLIGHT => vec![ticket?],
-                ticket = queues.writes.recv(), if !next.is_full() => {
+                ticket = queues.writes.small.recv(), if !next.is_full() => {
                     let has_lock_waiters = self.checker.lock().has_lock_waiters();
                     next.add(ticket?, has_lock_waiters);
-                    while !next.is_full() && let Ok(ticket) = queues.writes.try_recv() {
+                    while !next.is_full() && let Ok(ticket) = queues.writes.small.try_recv() {
                         next.add(ticket, has_lock_waiters);
                     }
+                    continue;
+                }
+                ticket = queues.writes.bulk.recv(), if is_bulk_admitted && next.takes_bulk() => {
+                    next.add(ticket?, self.checker.lock().has_lock_waiters());
                     continue;
                 }
                 () = until(due), if has_room && is_admitted => {
@@ -135,7 +143,7 @@ impl<'a> Sequencer<'a> {
                 }
                 () = sleep_until(self.last_proposed + idle), if has_room => Vec::new(),
                 () = sleep(IDLE_POLL), if idle > IDLE_POLL => continue,
-                () = sleep_until(last_paced + PACE_INTERVAL), if !is_admitted => {
+                () = sleep_until(last_paced + PACE_INTERVAL), if !is_bulk_admitted => {
                     last_paced = Instant::now();
                     self.leadership.take_pace();
                     continue;
@@ -204,7 +212,9 @@ impl<'a> Sequencer<'a> {
         let (envelopes, senders): (Vec<_>, Vec<oneshot::Sender<Verdict>>) =
             tickets.into_iter().map(|ticket| (ticket.envelope, ticket.verdict)).unzip();
         self.are_commands.push_back(envelopes.iter().any(|envelope| envelope.has_commands));
-        let bytes: usize = envelopes.iter().map(|envelope| envelope.commit_request.size()).sum();
+        let size = |envelope: &Envelope| envelope.commit_request.size();
+        let bytes: usize = envelopes.iter().map(size).sum();
+        let bulk_bytes: usize = envelopes.iter().filter(|it| it.is_bulk()).map(size).sum();
         self.lock_turns = 1 + bytes / BYTES_PER_LOCK_TURN;
         let (checker, history) = (self.checker.clone(), member.ledger.history().await);
         let position = checker.lock().next_position();
@@ -225,7 +235,8 @@ impl<'a> Sequencer<'a> {
         metrics.entries.inc();
 
         let work = self.checker.lock().last_work().max(proposal.entry.size() as u64);
-        self.leadership.admission.lock().propose(position, work, Instant::now());
+        let bulk_work = (work as f64 * bulk_bytes as f64 / bytes.max(1) as f64) as u64;
+        self.leadership.admission.lock().propose(position, work, bulk_work, Instant::now());
         let committed = send(self.leadership, proposal).await?;
         let settle = async move {
             committed.await.filter(|id| id.index == position.0)?;

@@ -68,6 +68,30 @@ fn writers_wait_for_views_that_are_behind_their_stores() {
 }
 
 #[test]
+fn the_slower_of_two_replicas_holds_up_bulk_writes_and_no_others() {
+    let mut cluster = Cluster::running(39, 1, 3);
+    cluster.crash("w2");
+    cluster.run_for(3 * SECOND);
+    let position = cluster.record().received();
+    cluster.record().views_stuck_at = Some(position);
+    cluster.record().only_stuck = Some("w1".into());
+    cluster.record().bulk_writer = Some("w0".into());
+    let counts = |cluster: &Cluster| {
+        let record = cluster.record();
+        let bulk = record.row(worker::BULK_COUNTER, record.received());
+        (bulk.map_or(0, |row| worker::column(&row, 1)), record.acknowledged)
+    };
+    cluster.run_for(3 * SECOND);
+    let (bulk, small) = counts(&cluster);
+    cluster.run_for(3 * SECOND);
+    let (more_bulk, more_small) = counts(&cluster);
+    assert!(bulk > 0 && more_bulk == bulk, "{bulk} bulk writes, and then {more_bulk}");
+    assert!(more_small > small + 100, "{small} writes, and then {more_small}");
+    cluster.record().views_stuck_at = None;
+    cluster.run_until("a bulk write", |it| counts(it).0 > bulk);
+}
+
+#[test]
 fn one_voter_is_a_cluster_and_survives_a_restart() {
     let mut cluster = Cluster::running(2, 1, 1);
     cluster.restart("v0");

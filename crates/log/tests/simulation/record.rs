@@ -34,6 +34,10 @@ pub struct Record {
     pub padding: Option<Value>,
     /// The position that no worker's views get beyond.
     pub views_stuck_at: Option<Position>,
+    /// If this is set, only that worker's views are stuck.
+    pub only_stuck: Option<String>,
+    /// A worker that also makes bulk writes, of a row of their own.
+    pub bulk_writer: Option<String>,
     /// Whether strict reads follow each other closely.
     pub reads_strictly_often: bool,
     pub strict_reads: usize,

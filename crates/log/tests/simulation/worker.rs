@@ -15,6 +15,7 @@ use crate::record::{Record, now};
 const TABLE: TableId = TableId(20_000);
 const PRIMARY: IndexId = IndexId(20_001);
 const COUNTERS: u64 = 8;
+pub const BULK_COUNTER: i64 = COUNTERS as i64;
 
 struct Worker {
     name: String,
@@ -53,7 +54,7 @@ pub async fn run(
     let stream = Stream::start(host.clone(), endpoint, config, from);
     tokio::spawn(mark.clone().follow(host.clone(), stream.clone()));
     let worker = Worker { name: name(&address), host, address, stream, record };
-    tokio::join!(biased; worker.follow(), worker.stop_when_told(mark, files), worker.write(), worker.write(), worker.read(), worker.read_strictly());
+    tokio::join!(biased; worker.follow(), worker.stop_when_told(mark, files), worker.write(), worker.write(), worker.read(), worker.read_strictly(), worker.write_in_bulk());
 }
 
 impl Worker {
@@ -97,7 +98,9 @@ impl Worker {
         let me = placement.worker_at(&self.address);
         let serving: Vec<_> = me.into_iter().flat_map(|me| placement.shards_of(me)).collect();
         let (applied, durable, saved) = (*position, *position, serving.clone());
-        self.stream.report_views(self.record.borrow().views_stuck_at.unwrap_or(applied));
+        let record = self.record.borrow();
+        let is_stuck = record.only_stuck.as_ref().is_none_or(|it| *it == self.name);
+        self.stream.report_views(record.views_stuck_at.filter(|_| is_stuck).unwrap_or(applied));
         self.stream.report(Progress {
             applied,
             durable,
@@ -125,7 +128,22 @@ impl Worker {
                 commit_request.commands = vec![Command::Rebound, Command::Verified(TABLE)];
                 let _ = self.stream.submit(commit_request).await;
             } else if head.position <= self.record.borrow().received() {
-                self.increment(commit_request).await;
+                let counter = (self.host.random() % COUNTERS) as i64;
+                let padding = self.record.borrow().padding.clone();
+                self.increment(commit_request, counter, padding).await;
+            }
+        }
+    }
+
+    async fn write_in_bulk(&self) {
+        loop {
+            sleep(Duration::from_millis(100)).await;
+            let head = self.stream.head().position;
+            let is_chosen = self.record.borrow().bulk_writer.as_ref() == Some(&self.name);
+            if is_chosen && head <= self.record.borrow().received() {
+                let commit_request = CommitRequest::new(self.stream.next_id(), head);
+                let padding = Value::text("x".repeat(100_000));
+                self.increment(commit_request, BULK_COUNTER, Some(padding)).await;
             }
         }
     }
@@ -137,12 +155,16 @@ impl Worker {
         assert!(self.record.borrow().saved.values().all(|(saved, ..)| *saved >= position));
     }
 
-    async fn increment(&self, mut commit_request: CommitRequest) {
-        let counter = (self.host.random() % COUNTERS) as i64;
+    async fn increment(
+        &self,
+        mut commit_request: CommitRequest,
+        counter: i64,
+        padding: Option<Value>,
+    ) {
         let before = self.record.borrow().row(counter, commit_request.snapshot);
         let count = before.as_ref().map_or(0, |row| column(row, 1));
         let mut row = vec![Value::Int(counter), Value::Int(count + 1)];
-        row.extend(self.record.borrow().padding.clone());
+        row.extend(padding);
         let after = Some(PackedRow::pack(&row));
         commit_request.reads.push(Read::Key(PRIMARY, Key::of([Value::Int(counter)])));
         commit_request.changes.push(Change { table: TABLE, before, after });
