@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use weir_cluster::{MigrationId, WorkerId, abridged};
 use weir_exec::{Page, Snapshot, Transaction};
 use weir_log::Step;
-use weir_net::Request;
+use weir_net::{Request, Work};
 use weir_plan::{Catalog, Constraint, Index, Lookup, Prefix, Range, Target};
 use weir_store::Priority;
 use weir_txn::follow::cut_off;
@@ -192,9 +192,11 @@ impl Background {
     /// Fails if a row breaks `constraint`. The search is planned with `catalog`.
     pub async fn verify(self, constraint: &Constraint, catalog: Arc<Catalog>) -> Result<()> {
         let (grant, now) = (self.migrations.0.grants.grant(), self.step.entry.time);
+        let bulk = self.migrations.bulk().clone();
         let transaction = Transaction::new(Arc::new(self), catalog, grant.budget().clone());
         let mut turn = grant.turn_without_locks();
-        while let Err(error) = transaction.verify(constraint, now).await {
+        while let Err(error) = bulk.pay_for(Work::Lookup, transaction.verify(constraint, now)).await
+        {
             turn.wait_after(error).await?;
         }
         Ok(())
@@ -220,10 +222,8 @@ impl Snapshot for Background {
 
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
         let (shards, Step { position, state, .. }) = (&self.migrations.0.shards, &*self.step);
-        shards
-            .backfills()
-            .gently(shards.ranges((*position, state), &ranges, Priority::Backfill))
-            .await
+        self.migrations.bulk().rest(Work::Lookup).await;
+        shards.ranges((*position, state), &ranges, Priority::Backfill).await
     }
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
@@ -233,8 +233,9 @@ impl Snapshot for Background {
         }
         let shown =
             Vec::from_iter(lookups.iter().filter(|(lookup, _)| !self.is_hidden(lookup)).cloned());
+        self.migrations.bulk().rest(Work::Lookup).await;
         let read = parts.shards.pages(self.step.position, shown, Priority::Backfill);
-        let mut pages = parts.shards.backfills().gently(read).await?.into_iter();
+        let mut pages = read.await?.into_iter();
         let page = |(lookup, _): &(Lookup, _)| {
             let page = if self.is_hidden(lookup) { None } else { pages.next() }.unwrap_or_default();
             Page { found: page.found, resume: page.resume, scanned: page.scanned }

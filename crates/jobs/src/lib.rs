@@ -18,12 +18,12 @@ mod advice;
 mod backfill;
 mod broken;
 mod check;
+mod clients;
 mod commit;
 mod conclude;
 mod driver;
 mod fill;
 mod load;
-mod pace;
 mod prepare;
 mod progress;
 mod rebind;
@@ -55,9 +55,9 @@ use weir_txn::schema::draft::{Draft, Request};
 use weir_types::{Error, Notice, Position, Result, SqlState};
 use weir_views::BlockingPool;
 
+pub use self::clients::watch_clients;
 pub use self::fill::{Copied, Filled, Filling};
 pub use self::load::{Ahead, Load};
-pub use self::pace::{Relief, pace_backfills};
 pub use self::prepare::Preparations;
 pub use self::progress::{MigrationFacts, progress};
 pub use self::staging::Provisional;
@@ -111,8 +111,12 @@ impl Migrations {
         migrations
     }
 
+    fn bulk(&self) -> &weir_net::Bulk {
+        self.0.gateway.host().bulk()
+    }
+
     /// Whether wasteful reads are waiting for the indexes that have been learned for them.
-    pub fn are_relieving(&self) -> bool {
+    fn are_relieving(&self) -> bool {
         self.0.learning.load(Ordering::Relaxed) > 0
     }
 

@@ -98,11 +98,9 @@ impl Migrations {
                 Lookup { index, target: Target::Shard(shard), selection: selection.clone() };
             let mut next = Some(None);
             while let Some(resume) = next {
+                self.bulk().rest(weir_net::Work::Lookup).await;
                 let read = shards.page(step.position, lookup.clone(), resume, Priority::Backfill);
-                let page = match shards
-                    .keep_during(step.position, shards.backfills().gently(read))
-                    .await
-                {
+                let page = match shards.keep_during(step.position, read).await {
                     Err(error) if !passes(&error) => return Ok(None),
                     page => page?,
                 };

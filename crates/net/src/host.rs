@@ -13,9 +13,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::Instant;
 
-use crate::idle::IdleTime;
+use crate::idle_turn::IdleTurns;
 use crate::presence::{Client, Pulse};
-use crate::{Address, Job, Tls, Waits, names::Names, traffic::Traffic};
+use crate::{Address, Bulk, Tls, Waits, Work, names::Names, traffic::Traffic};
 
 /// Enough for every client of a dead worker to reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -85,7 +85,8 @@ struct Shared {
     waits: Waits,
     tls: Option<Tls>,
     max_pending: OnceLock<usize>,
-    idle: OnceLock<Arc<IdleTime>>,
+    bulk: OnceLock<Bulk>,
+    idle_turns: OnceLock<IdleTurns>,
 }
 
 impl Host {
@@ -115,7 +116,8 @@ impl Host {
             metrics: Mutex::new(metrics),
             tls,
             max_pending: OnceLock::new(),
-            idle: OnceLock::new(),
+            bulk: OnceLock::new(),
+            idle_turns: OnceLock::new(),
         }))
     }
 
@@ -182,7 +184,7 @@ impl Host {
 
     /// The processor time that the calling thread has had. Simulated work takes none.
     pub fn thread_time(&self) -> Duration {
-        if self.has_threads() { crate::idle::thread_time() } else { Duration::ZERO }
+        if self.has_threads() { thread_time() } else { Duration::ZERO }
     }
 
     /// A random number.
@@ -224,34 +226,30 @@ impl Host {
         }
     }
 
-    /// Lets background work have threads that run only on a core with nothing else to do. `start_thread` makes one.
-    /// To be called before there is any such work.
-    pub fn use_idle_threads(&self, start_thread: fn(Job)) {
-        assert!(self.0.idle.set(IdleTime::new(self, Some(start_thread))).is_ok(), "it is set once");
+    /// The budget that all bulk work draws on.
+    pub fn bulk(&self) -> &Bulk {
+        self.0.bulk.get_or_init(|| Bulk::new(self))
     }
 
-    fn idle(&self) -> &Arc<IdleTime> {
-        self.0.idle.get_or_init(|| IdleTime::new(self, None))
-    }
-
-    /// Like [`blocking`](Self::blocking), for background work, which gets idle time and a floor so that it ends.
+    /// Like [`blocking`](Self::blocking), for a `piece` of bulk `work`, once its [budget](Bulk) allows.
     ///
     /// A piece should take a few milliseconds. It may be stopped for long at any point, so it must hold no lock
     /// that a read or the stream takes.
-    pub async fn when_idle<T: Send + 'static>(
+    pub async fn in_bulk<T: Send + 'static>(
         &self,
-        work: impl FnOnce() -> T + Send + 'static,
+        work: Work,
+        piece: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         match self.has_threads() {
-            true => self.idle().run(self, work).await,
-            false => self.blocking(work).await,
+            true => self.bulk().run(work, piece).await,
+            false => self.blocking(piece).await,
         }
     }
 
     /// Waits until the caller's thread has no other task to run, or background work is due its floor. To be called
     /// before each slice of background work that runs in a task, as it must if it takes the locks of reads.
     pub async fn idle_turn(&self) {
-        self.idle().turn().await;
+        self.0.idle_turns.get_or_init(IdleTurns::new).next().await;
     }
 
     /// Registers a new metric as `weir_{name}`; a counter also gets `_total`.
@@ -357,6 +355,11 @@ impl Listener for RealListener {
         let (socket, client) = Client::of(stream, peer, pulse.clone());
         Ok((Box::new(socket), Some(client)))
     }
+}
+
+/// The processor time that the calling thread has had. Code that may be simulated uses [`Host::thread_time`].
+pub fn thread_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 pub(crate) fn tidy_thread() {

@@ -13,6 +13,7 @@
 
 mod address;
 mod answering;
+mod bulk;
 mod call;
 mod caller;
 mod calls;
@@ -22,7 +23,7 @@ mod expiry;
 mod frame;
 mod hedging;
 mod host;
-mod idle;
+mod idle_turn;
 mod links;
 mod lookout;
 mod names;
@@ -43,13 +44,14 @@ mod traffic;
 mod waits;
 
 pub use address::Address;
+pub use bulk::{Bulk, Load, Turn, Work};
 pub use call::Call;
 pub use calls::{Patience, Slow};
 pub use endpoint::{CallError, Endpoint, MAX_TRANSIT, Method, Request};
 pub use expiry::Expiry;
 pub use frame::{GREETING, MAX_FRAME_BYTES};
 pub use hedging::{Hedging, RetryBudget};
-pub use host::{Host, Listener, Machine, Socket};
+pub use host::{Host, Listener, Machine, Socket, thread_time};
 pub use parts::Parts;
 pub use pending::{Pending, PendingConnections};
 pub use presence::Client;

@@ -213,7 +213,6 @@ impl Session {
                 self.guard.run(self.ahead.wait_for_next(self.worker.views()).map(Ok)).await;
             self.waited += since.elapsed();
             outcome?;
-            self.worker.traffic().reads.record(since.elapsed());
             self.worker.host().waits().note(Stage::Next, || since.elapsed());
         }
         Ok(())

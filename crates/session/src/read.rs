@@ -225,10 +225,7 @@ impl Session {
         } else if self.transaction.is_some() {
             return guard.run(self.query_in_transaction(statement, params)).await;
         }
-        let began = Instant::now();
-        let rows = guard.run(self.query_alone(statement, params, locking, company)).await;
-        self.worker.traffic().reads.record(began.elapsed());
-        rows
+        guard.run(self.query_alone(statement, params, locking, company)).await
     }
 
     async fn query_alone(

@@ -12,7 +12,7 @@ use rust_rocksdb::properties;
 use crate::{BACKLOG_FILES, Generation};
 
 /// RocksDB's own limits.
-const SLOWING_FILES: usize = 20;
+pub const SLOWING_FILES: usize = 20;
 const STOPPING_FILES: usize = 36;
 /// So few fit between a backlog and those.
 const FEW_FILES: usize = 4;
@@ -36,6 +36,11 @@ impl LevelZero {
             *raised = Some((more, Instant::now()));
             set_limits(more, generation);
         }
+    }
+
+    /// By how many files the limits are raised.
+    pub fn allowance(&self) -> u64 {
+        self.0.lock().map_or(0, |(more, _)| more as u64)
     }
 
     /// Puts the limits back, once there is no backlog.

@@ -7,8 +7,8 @@
 //! written are read *directly* from its files.
 
 mod ballast;
+mod compactions;
 mod counts;
-mod courtesy;
 mod deleted;
 mod direct;
 mod disk_watch;
@@ -35,10 +35,12 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rust_rocksdb::{ErrorKind, Options, ReadOptions, WriteBatch, properties};
+use weir_net::Bulk;
 use weir_store::engine::{
     Batch, BulkLimits, Engine, EngineError, Parcel, Scratch, Snapshot, Space, Write,
 };
 
+use self::compactions::{Backlog, Compactions};
 use self::files::Files;
 use self::generations::{Generation, Generations, reserve_at};
 pub use self::generations::{checkpoint_in, checkpoints_in, has_store};
@@ -82,6 +84,7 @@ pub struct RocksEngine {
     obsolete: Obsolete,
     warming: Mutex<Warming>,
     level_zero: Arc<LevelZero>,
+    compactions: Compactions,
 }
 
 impl RocksEngine {
@@ -100,7 +103,8 @@ impl RocksEngine {
     /// Likewise, but it fails on a full disk.
     pub fn open_if_room(root: PathBuf, memory_bytes: u64) -> Result<Self, EngineError> {
         let sizes = Sizes::new(memory_bytes, reserve_at(&root));
-        let options = options(memory_bytes, sizes);
+        let (mut options, compactions) = (options(memory_bytes, sizes), Compactions::default());
+        options.set_compaction_filter_factory(compactions.clone());
         let max_batch_bytes = sizes.memtable_bytes.clamp(4 * MIB, 16 * MIB) as usize;
         let flush_bytes = sizes.memtable_bytes + max_batch_bytes as u64;
         let generations = Arc::new(Generations::open(root, options.clone(), flush_bytes)?);
@@ -116,7 +120,35 @@ impl RocksEngine {
             obsolete: Obsolete::default(),
             warming: Mutex::default(),
             level_zero: Arc::default(),
+            compactions,
         })
+    }
+
+    /// Has its compactions keep to that budget.
+    pub fn draw_on(&self, bulk: Bulk) {
+        self.compactions.draw_on(bulk);
+    }
+
+    fn backlog(&self, generation: &Generation) -> Backlog {
+        let stalls = [properties::ACTUAL_DELAYED_WRITE_RATE, properties::IS_WRITE_STOPPED];
+        Backlog {
+            files: generation.property(&properties::num_files_at_level(0)),
+            parcel_files: self.level_zero.allowance(),
+            // A successor has a level 0 of its own.
+            is_urgent: self.generations.successor().is_ok()
+                || self.generations.is_tight()
+                || generation.holds_up_large_values()
+                || stalls.iter().any(|&sign| generation.property(sign) > 0),
+        }
+    }
+
+    /// Decides whether new files are to be [dense](options::is_dense).
+    fn choose_compression(&self, generation: &Generation) {
+        let has_clients = self.compactions.had_clients_lately();
+        let is_dense = options::is_dense(self.stored_bytes(), self.space().for_rows, has_clients);
+        if generation.is_dense.swap(is_dense, Ordering::Relaxed) != is_dense {
+            options::compress_last_level(&generation.db, is_dense);
+        }
     }
 
     fn generation(&self) -> Arc<Generation> {
@@ -193,7 +225,7 @@ impl Engine for RocksEngine {
     fn parcel(&self) -> Box<dyn Parcel> {
         Box::new(RocksParcel::new(
             (self.generations.clone(), self.level_zero.clone()),
-            options::for_parcel(&self.options, self.stored_bytes.load(Ordering::Relaxed)),
+            options::for_parcel(&self.options, self.generation().is_dense.load(Ordering::Relaxed)),
             self.sizes.step_bytes,
             self.large_value_bytes,
         ))
@@ -281,9 +313,8 @@ impl Engine for RocksEngine {
         generation.large_value_bytes.store(self.large_value_bytes, Ordering::Relaxed);
         self.stored_bytes
             .store(generation.property(properties::LIVE_SST_FILES_SIZE), Ordering::Relaxed);
-        if self.stored_bytes.load(Ordering::Relaxed) >= options::LARGE_STORE_BYTES {
-            generation.has_grown.call_once(|| options::compress_densely(&generation.db));
-        }
+        self.compactions.note(self.backlog(&generation));
+        self.choose_compression(&generation);
         match self.generations.is_tight() {
             true => generation.direct.close(),
             false => generation.direct.tend(

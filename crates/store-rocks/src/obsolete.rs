@@ -12,7 +12,7 @@ use weir_store::engine::{Batch, RECORDS, Write};
 
 use crate::direct::share_of_old_versions;
 use crate::tombstones::{LAST_LEVEL, files};
-use crate::{Generation, RocksEngine, courtesy};
+use crate::{Generation, RocksEngine};
 
 /// How long a file of the last level keeps them, unless it is rewritten anyway.
 const DELAY: Duration = Duration::from_secs(600);
@@ -58,9 +58,10 @@ impl RocksEngine {
         }
         let mut bytes = 0;
         while let Some(file) = left.pop_if(|_| bytes < BYTES_AT_ONCE) {
-            let compact = || courtesy::compact_file(&generation.db, &file, LAST_LEVEL, |_| {});
+            let compact =
+                || generation.db.compact_files(&Default::default(), [&file.name], LAST_LEVEL);
             let is_due = generation.is_unseen(file.largest_seqno) && is_wasteful(generation, &file);
-            bytes += if is_due && compact().is_some() { file.size } else { SAMPLE_BYTES };
+            bytes += if is_due && compact().is_ok() { file.size } else { SAMPLE_BYTES };
         }
         listed.take_if(|(_, left)| left.is_empty());
     }

@@ -8,7 +8,6 @@ use rustix::process::{Resource, getrlimit};
 use weir_store::engine::through_first_column;
 
 use crate::MIB;
-use crate::courtesy::Courtesy;
 use crate::direct::Limits;
 
 /// RocksDB's format of files, and its name for the part of a key that filters know. [Direct](crate::direct) reads know no others.
@@ -28,9 +27,9 @@ const BASE_FILE_BYTES: u64 = 8 * MIB;
 /// A lookup costs the same as with half of this, and the files and their indexes are smaller. See `journal/cold-reads.md`.
 pub const BLOCK_BYTES: u64 = 8 << 10;
 
-/// A store of this size searches harder for matches, since its disk and the kernel's cache are then dearer than the time
+/// A store of this size may search harder for matches, since its disk and the kernel's cache are then dearer than the time
 /// to write a file. That takes twice as long, for an eighth fewer bytes, which are read as quickly. See `journal/cold-reads.md`.
-pub const LARGE_STORE_BYTES: u64 = 1024 * MIB;
+const LARGE_STORE_BYTES: u64 = 1024 * MIB;
 const DENSE_LEVEL: i32 = 4;
 
 /// Sizes that are smaller on a small disk, so that a compaction fits in its reserve. See [`crate::tombstones`].
@@ -128,7 +127,6 @@ pub fn options(memory_bytes: u64, sizes: Sizes) -> Options {
     options.set_compaction_readahead_size(256 << 10);
     options.set_bytes_per_sync(MIB);
     options.set_max_background_jobs(if memory_bytes >= 1024 * MIB { 4 } else { 2 });
-    options.add_event_listener(Courtesy);
     options.set_max_open_files(open_files(memory_bytes));
     options.set_max_file_opening_threads(1);
     options.set_avoid_unnecessary_blocking_io(true);
@@ -138,10 +136,15 @@ pub fn options(memory_bytes: u64, sizes: Sizes) -> Options {
     options
 }
 
-/// The `usual` options for a parcel's files, in a store of so many bytes.
-pub fn for_parcel(usual: &Options, stored_bytes: u64) -> Options {
+/// Whether parcels and the last level are to be compressed densely. Clients need the time more, unless the store has a third of its room.
+pub fn is_dense(stored_bytes: u64, free_bytes: u64, has_clients: bool) -> bool {
+    stored_bytes >= LARGE_STORE_BYTES && (!has_clients || free_bytes < 2 * stored_bytes)
+}
+
+/// The `usual` options for a parcel's files.
+pub fn for_parcel(usual: &Options, is_dense: bool) -> Options {
     let mut options = usual.clone();
-    if stored_bytes >= LARGE_STORE_BYTES {
+    if is_dense {
         options.set_compression_type(DBCompressionType::Lz4hc);
         // The window, the strategy and the dictionary are RocksDB's defaults.
         options.set_compression_options(-14, DENSE_LEVEL, 0, 0);
@@ -151,10 +154,10 @@ pub fn for_parcel(usual: &Options, stored_bytes: u64) -> Options {
 
 /// Has compactions into the last level compress as [parcels](for_parcel) do. It takes effect even if the disk refuses
 /// RocksDB's record of its options.
-pub fn compress_densely(db: &DB) {
+pub fn compress_last_level(db: &DB, is_dense: bool) {
     let _ = db.set_options(&[
-        ("bottommost_compression", "kLZ4HCCompression"),
-        ("bottommost_compression_opts", &format!("{{level={DENSE_LEVEL};enabled=true}}")),
+        ("bottommost_compression", if is_dense { "kLZ4HCCompression" } else { "kLZ4Compression" }),
+        ("bottommost_compression_opts", &format!("{{level={DENSE_LEVEL};enabled={is_dense}}}")),
     ]);
 }
 
@@ -166,21 +169,20 @@ fn open_files(memory_bytes: u64) -> i32 {
 }
 
 #[test]
-fn a_large_store_writes_smaller_files() {
+fn a_large_store_writes_smaller_files_while_it_has_no_clients() {
     use rand::{Rng, SeedableRng};
     let (folder, mut random) = (tempfile::tempdir().unwrap(), rand::rngs::StdRng::seed_from_u64(0));
     let words = (0..20_000).map(|_| format!("word{} ", random.random_range(0..50)));
     let (text, usual) =
         (String::from_iter(words), options(64 * MIB, Sizes::new(64 * MIB, 64 * MIB)));
-    let [small, large] = [0, LARGE_STORE_BYTES].map(|stored_bytes| {
-        let (path, options) = (folder.path().join("file"), for_parcel(&usual, stored_bytes));
+    let [quick, dense] = [true, false].map(|has_clients| {
+        let is_dense = is_dense(LARGE_STORE_BYTES, u64::MAX, has_clients);
+        let (path, options) = (folder.path().join("file"), for_parcel(&usual, is_dense));
         let mut file = rust_rocksdb::SstFileWriter::create(&options);
         file.open(path).and_then(|()| file.put([1], &text)).and_then(|()| file.finish()).unwrap();
 
-        let db = DB::open(&usual, folder.path().join(stored_bytes.to_string())).unwrap();
-        if stored_bytes > 0 {
-            compress_densely(&db);
-        }
+        let db = DB::open(&usual, folder.path().join(is_dense.to_string())).unwrap();
+        [true, is_dense].into_iter().for_each(|is_dense| compress_last_level(&db, is_dense));
         db.put([1], &text).unwrap();
         let mut always = rust_rocksdb::CompactOptions::default();
         always.set_bottommost_level_compaction(rust_rocksdb::BottommostLevelCompaction::Force);
@@ -188,7 +190,8 @@ fn a_large_store_writes_smaller_files() {
         [file.file_size(), db.live_files().unwrap()[0].size as u64]
     });
     assert!(
-        large.iter().zip(small).all(|(&large, small)| large < small / 10 * 9),
-        "{large:?}, {small:?}"
+        dense.iter().zip(quick).all(|(&dense, quick)| dense < quick / 10 * 9),
+        "{dense:?}, {quick:?}"
     );
+    assert!(is_dense(LARGE_STORE_BYTES, 0, true) && !is_dense(MIB, 0, false));
 }

@@ -7,10 +7,10 @@
 
 use std::time::Duration;
 
-use rust_rocksdb::{LiveFile, properties};
+use rust_rocksdb::{CompactionOptions, LiveFile, properties};
 
 use super::options::BLOCK_BYTES;
-use super::{Generation, LEVELS, RocksEngine, courtesy};
+use super::{Generation, LEVELS, RocksEngine};
 
 pub const LAST_LEVEL: i32 = LEVELS as i32 - 1;
 
@@ -100,12 +100,11 @@ impl RocksEngine {
                 _ => self.make_room_to_compact(),
             }
             set_blocks(file_bytes.max(1));
-            let outcome = courtesy::compact_file(&generation.db, file, level, |options| {
-                options.set_allow_trivial_move(file.level == 0);
-                options.set_output_file_size_limit(file_bytes);
-            });
+            let mut options = CompactionOptions::default();
+            options.set_output_file_size_limit(file_bytes);
+            let outcome = generation.db.compact_files(&options, [&file.name], level);
             set_blocks(BLOCK_BYTES);
-            if outcome.is_some() {
+            if outcome.is_ok() {
                 return Some(());
             }
             (0..MAX_WAITS).position(is_quiet)?;

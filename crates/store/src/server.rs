@@ -15,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
-use weir_net::{Begun, Host, Stage, ThreadGroup, Waits};
+use weir_net::{Begun, Host, Stage, ThreadGroup, Waits, Work};
 use weir_plan::Target;
 use weir_types::{Account, HashMap, Position, fuel};
 
@@ -53,8 +53,10 @@ pub struct Server {
     /// For reads that keep a core busy, and for lookups that wait for the disk.
     threads: Threads,
     disk_threads: Threads,
-    /// For background work, which waits behind no client's read and holds none up.
-    idle_threads: Threads,
+    /// For bulk work, which waits behind no client's read and holds none up. Nor does one kind wait behind another.
+    bulk_lookups: Threads,
+    bulk_scans: Threads,
+    bulk_copies: Threads,
     /// For the large values that selections compute, and for the pages that this worker's calls gather.
     pub memory: weir_types::Budget,
     /// The peers' requests that are waiting. Dropping a sender ends its request.
@@ -77,7 +79,7 @@ struct Threads {
 
 enum Runner {
     Group(ThreadGroup),
-    WhenIdle(Host),
+    Bulk(Host, Work),
 }
 
 impl Threads {
@@ -86,8 +88,8 @@ impl Threads {
         Self { runner, admission: Admission::new(at_once) }
     }
 
-    fn idle(host: &Host, at_once: usize) -> Self {
-        Self { runner: Runner::WhenIdle(host.clone()), admission: Admission::new(at_once) }
+    fn bulk(host: &Host, work: Work, at_once: usize) -> Self {
+        Self { runner: Runner::Bulk(host.clone(), work), admission: Admission::new(at_once) }
     }
 }
 
@@ -104,7 +106,9 @@ impl Server {
             cores: threads,
             threads: Threads::new(&host, threads + 1),
             disk_threads: Threads::new(&host, DISK_THREADS),
-            idle_threads: Threads::idle(&host, threads + 1),
+            bulk_lookups: Threads::bulk(&host, Work::Lookup, threads + 1),
+            bulk_scans: Threads::bulk(&host, Work::Scan, threads + 1),
+            bulk_copies: Threads::bulk(&host, Work::Copy, threads + 1),
             memory,
             waiting: Mutex::default(),
             waits: host.waits().clone(),
@@ -204,7 +208,7 @@ impl Server {
             questions.iter().for_each(|(lookup, _)| self.segments.note_miss(lookup));
         }
         let (threads, budget) = match is_idle {
-            true => (&self.idle_threads, QUEUED),
+            true => (&self.bulk_lookups, QUEUED),
             false if is_cold() => (&self.disk_threads, INLINE),
             false => (&self.threads, QUEUED),
         };
@@ -276,7 +280,7 @@ impl Server {
         let version = self.version(at).await?;
         let read = move |version: &Version| version.raw_page(shard, &from, full_bytes);
         let mut page = match since {
-            Some(_) => self.in_idle_time(version, read).await?,
+            Some(_) => self.in_bulk(&self.bulk_copies, version, read).await?,
             // It is for a damaged store.
             None => {
                 let page = self.in_turn((&self.threads, Priority::Miss), move |_| read(&version));
@@ -284,7 +288,7 @@ impl Server {
             }
         };
         if let Some(since) = since {
-            self.skip_newer_rows((since, at), &mut page.resume).await;
+            self.skip_newer_rows(&self.bulk_copies, (since, at), &mut page.resume).await;
         }
         self.rows_sent.inc_by(page.rows());
         match max_bytes {
@@ -312,8 +316,8 @@ impl Server {
         let version = self.version(at).await?;
         version.is_complete(part).then_some(()).ok_or(Declined::NotHeld)?;
         let read = move |version: &Version| Ok(RawPage::of(&*version.rows, part, &from)?);
-        let mut page = self.in_idle_time(version, read).await?;
-        self.skip_newer_rows((since, at), &mut page.resume).await;
+        let mut page = self.in_bulk(&self.bulk_copies, version, read).await?;
+        self.skip_newer_rows(&self.bulk_copies, (since, at), &mut page.resume).await;
         Ok(page)
     }
 
@@ -326,7 +330,7 @@ impl Server {
     ) -> Option<LongLists> {
         (self.history.wait_for(at, PATIENCE).await.err() != Some(Absent::Behind)).then_some(())?;
         let read = move |version: &Version| version.long_lists(search, resume.as_deref());
-        self.in_idle_time(self.history.latest().1, read).await.ok()
+        self.in_bulk(&self.bulk_lookups, self.history.latest().1, read).await.ok()
     }
 
     /// Reads a page for a backfill at the last position: one of `shared_bytes` for every shard, or else one for the asker's.
@@ -344,8 +348,11 @@ impl Server {
                 |shard| shared_bytes.is_some() || pull.shards.binary_search(&shard).is_ok();
             version.rows_for(at, &pull, shared_bytes.unwrap_or(PAGE_BYTES), wanted)
         };
-        let mut rows = self.in_idle_time(version, read).await?;
-        rows.baseline = self.skip_newer_rows((since, at), &mut rows.resume).await.unwrap_or(at);
+        let mut rows = self.in_bulk(&self.bulk_scans, version, read).await?;
+        rows.baseline = self
+            .skip_newer_rows(&self.bulk_scans, (since, at), &mut rows.resume)
+            .await
+            .unwrap_or(at);
         self.rows_pulled.inc_by(rows.scanned);
         Ok(rows)
     }
@@ -353,6 +360,7 @@ impl Server {
     /// Moves `resume` on to the next row of a [baseline](History::baseline), and gives the position of that, if there is one.
     async fn skip_newer_rows(
         self: &Arc<Self>,
+        threads: &Threads,
         positions: (Position, Position),
         resume: &mut Option<Bytes>,
     ) -> Option<Position> {
@@ -368,20 +376,20 @@ impl Server {
             })?;
             Ok(stop.unwrap_or(next))
         };
-        *resume = Some(self.in_idle_time(baseline, seek).await.ok()?.into());
+        *resume = Some(self.in_bulk(threads, baseline, seek).await.ok()?.into());
         Some(position)
     }
 
     /// `read` must not use the history, whose lock the stream takes.
-    async fn in_idle_time<T: Send + 'static>(
+    async fn in_bulk<T: Send + 'static>(
         self: &Arc<Self>,
+        threads: &Threads,
         version: Arc<Version>,
         read: impl FnOnce(&Version) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Declined> {
         // To release a snapshot takes the engine's lock, so the version comes back.
         let read = move |_: &Self| (read(&version), version);
-        let (outcome, _version) =
-            self.in_turn((&self.idle_threads, Priority::Backfill), read).await?;
+        let (outcome, _version) = self.in_turn((threads, Priority::Backfill), read).await?;
         outcome.map_err(|error| self.decline(error))
     }
 
@@ -411,7 +419,7 @@ impl Server {
         };
         Ok(match &threads.runner {
             Runner::Group(group) => group.run(work).await,
-            Runner::WhenIdle(host) => host.when_idle(work).await,
+            Runner::Bulk(host, kind) => host.in_bulk(*kind, work).await,
         })
     }
 

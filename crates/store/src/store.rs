@@ -121,7 +121,6 @@ impl Store {
             delivering: tokio::sync::Mutex::default(),
             is_stalled: AtomicBool::default(),
             promises: parking_lot::Mutex::default(),
-            copies_paid_until: Instant::now().into(),
             rows_copied: host.metric("store_rows_copied", "Rows copied here from other replicas"),
             rebuilds: host
                 .metric("store_rebuilds", "Times that a stale or damaged store was replaced"),
@@ -203,8 +202,6 @@ pub struct Replica {
     /// Whether a flush has taken far too long, and has not ended.
     pub is_stalled: AtomicBool,
     pub promises: parking_lot::Mutex<Promises>,
-    /// When the pages that have been copied will have had their time, at the rate that clients allow.
-    pub copies_paid_until: parking_lot::Mutex<Instant>,
     pub rows_copied: Counter,
     pub rows_backfilled: Counter,
     pub rebuilds: Counter,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use weir_cluster::CommitRequest;
 use weir_log::{Refusal, Step, Stream, StreamConfig};
 use weir_net::{Address, Endpoint, Host};
@@ -24,7 +24,6 @@ use crate::relation_locks::{self, LockTable};
 use crate::sequences::Sequences;
 use crate::sessions::Sessions;
 use crate::statement::ScriptCache;
-use crate::traffic::Traffic;
 use crate::writes::Claims;
 
 /// How many more threads work on the blocking pool than serve clients. Even on a small worker, a few costly statements
@@ -123,7 +122,6 @@ struct Parts {
     pins: Pins,
     threads: usize,
     metrics: Metrics,
-    traffic: Arc<Traffic>,
     /// The newest catalog that a session has used, by its version and whether it was unverified, and where it was first seen.
     catalog_seen: Mutex<((u64, bool), Position)>,
 }
@@ -180,7 +178,6 @@ impl Gateway {
         let views = Views::start(&host, stream.clone(), shards.clone(), serving);
         let metrics = Metrics::new(&host);
         let gateway = Gateway(Arc::new(Parts {
-            traffic: Arc::default(),
             lock_table: LockTable::default(),
             has_returned: AtomicBool::new(false),
             system,
@@ -356,11 +353,6 @@ impl Gateway {
         &self.0.metrics
     }
 
-    /// How long its clients wait.
-    pub fn traffic(&self) -> &Arc<Traffic> {
-        &self.0.traffic
-    }
-
     /// The memory that running statements share.
     pub fn budget(&self) -> &Budget {
         &self.0.shares.statements.budget
@@ -523,11 +515,7 @@ impl Gateway {
         stop: impl Future<Output = Error>,
     ) -> Result<Position, Refusal> {
         let changes_nothing = commit_request.only_validates();
-        // Backfills and loads are not to yield to each other's steps.
-        let sent = commit_request.commands.is_empty().then(Instant::now);
-        let verdict = self.stream().submit_until(commit_request, stop).await;
-        sent.inspect(|sent| self.traffic().commits.record(sent.elapsed()));
-        match verdict {
+        match self.stream().submit_until(commit_request, stop).await {
             Err(Refusal::Unknown) if changes_nothing => Err(Refusal::Unavailable),
             Err(conflict @ Refusal::Conflict { .. }) => {
                 self.metrics().conflicts.inc();

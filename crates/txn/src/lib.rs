@@ -39,7 +39,6 @@ pub mod size;
 pub mod statement;
 #[doc(hidden)]
 pub mod testing;
-pub mod traffic;
 pub mod workspace;
 pub mod writes;
 

@@ -206,6 +206,11 @@ impl Views {
         self.0.advice.lock().release(advice);
     }
 
+    /// How many answers it has computed, for this worker's clients and for others'.
+    pub fn misses(&self) -> u64 {
+        self.0.metrics.misses.get()
+    }
+
     /// About how long fills have spent, in all, on reading far more rows than they gave.
     pub fn wasted_time(&self) -> Duration {
         Duration::from_nanos(self.0.metrics.wasted_fuel.get())

@@ -64,7 +64,7 @@ fn read(thread: Pid, file: &str) -> Option<String> {
 }
 
 /// The cores of the process. Its first thread is never pinned, and shows what an operator has set.
-fn allowed() -> Option<CpuSet> {
+pub fn allowed() -> Option<CpuSet> {
     sched_getaffinity(Some(getpid())).ok()
 }
 

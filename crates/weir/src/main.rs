@@ -27,6 +27,7 @@ mod folder;
 mod gate;
 mod hangup;
 mod http;
+mod idle_time;
 mod logging;
 mod migrate;
 mod node;

@@ -158,10 +158,6 @@ impl Node {
         let (host, role) = (self.voters.security.host()?, Arc::new(OnceLock::new()));
         hangups.on_each(self.voters.security.reloader(&host, &address))?;
         tokio::spawn(crate::security::watch_expiry(host.clone()));
-        #[cfg(target_os = "linux")]
-        if crate::cores::allows_idle_threads() {
-            host.use_idle_threads(crate::cores::start_idle_thread);
-        }
         host.limit_pending(connections(&memory).pending);
         let endpoint = Endpoint::bind(host.clone(), &self.listen, address)
             .await
@@ -262,6 +258,7 @@ impl Node {
             .and_then(|has_store| FolderMark::open(&folder.join(""), has_store))
             .context("cannot read the folder's mark")?;
         mark.serve(&endpoint);
+        crate::idle_time::start(&host);
         let copy_disk = FileDisk::for_copy(host.clone(), &folder.join(LOG_COPY_FOLDER));
         let config = Config {
             voters,
@@ -356,7 +353,11 @@ async fn open_store(host: &Host, path: &Path, memory_bytes: u64) -> Result<Optio
                 tracing::error!(%error, "cannot open the store; trying again");
                 tokio::time::sleep(REOPEN_PAUSE).await;
             }
-            opened => return opened.map(Some).context("cannot open the store"),
+            opened => {
+                let engine = opened.context("cannot open the store")?;
+                engine.draw_on(host.bulk().clone());
+                return Ok(Some(engine));
+            }
         }
     }
 }

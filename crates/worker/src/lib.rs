@@ -9,13 +9,12 @@ mod survey;
 mod system;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 pub use survey::{
     Condition, Costs, Definition, Details, Fields, Point, Survey, Topic, ViewFacts, WorkerFacts,
 };
 pub use weir_jobs::MigrationFacts;
-use weir_jobs::{Migrations, Relief, pace_backfills};
+use weir_jobs::{Migrations, watch_clients};
 use weir_net::{Endpoint, Host};
 pub use weir_session::Worker;
 pub use weir_sql::STACK_BYTES;
@@ -38,13 +37,7 @@ pub async fn start(
     let gateway = Gateway::start(host, endpoint, engine, config, tables).await?;
     let migrations = Migrations::start(&gateway, preparations);
     migrations.learn_from(gateway.views());
-    let relief = Relief {
-        views: gateway.views().clone(),
-        migrations: migrations.clone(),
-        threads: gateway.threads(),
-        wasted: Duration::ZERO,
-    };
-    pace_backfills(&gateway, relief);
+    tokio::spawn(watch_clients(gateway.clone(), migrations.clone()));
     survey::serve(&gateway);
     let signalled = gateway.clone();
     gateway.endpoint().serve(move |signal| std::future::ready(signalled.deliver(signal)));

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use weir_exec::Transaction;
 use weir_log::Step;
+use weir_net::Work;
 use weir_plan::{Index, Range, Table};
 use weir_store::Priority;
 use weir_txn::grant::MemoryGrant;
@@ -147,12 +148,16 @@ impl<'a> Copier<'a> {
             if is_behind && is_paced {
                 continue;
             } else if let Frontier::At(last) = &self.frontier {
-                let Some(rows) = self.read_after(last.clone(), &step, is_paced).await? else {
+                let bulk = self.shadow.migrations.bulk().clone();
+                if is_paced {
+                    bulk.rest(Work::Load).await;
+                }
+                let Some(rows) = self.read_after(last.clone(), &step).await? else {
                     failures.next().ok_or_else(weir_txn::follow::cut_off)?;
                     sleep(RETRY_AFTER).await;
                     continue;
                 };
-                self.copy_page(rows, is_paced).await?;
+                bulk.pay_for(Work::Load, self.copy_page(rows, is_paced)).await?;
                 failures = 0..MAX_FAILURES;
                 continue;
             } else if is_last && count == 0 {
@@ -203,18 +208,11 @@ impl<'a> Copier<'a> {
     }
 
     /// The next rows at `step`, and whether they are the last. `None` if no replica can give them just now.
-    async fn read_after(
-        &self,
-        last: Option<Key>,
-        step: &Step,
-        is_paced: bool,
-    ) -> Result<Option<(Vec<Row>, bool)>> {
+    async fn read_after(&self, last: Option<Key>, step: &Step) -> Result<Option<(Vec<Row>, bool)>> {
         let all = Range::head(self.primary.id, Key::EMPTY, self.page_rows);
         let (range, shards) =
             ([last.map_or(all.clone(), |it| all.after(&it))], &self.shadow.migrations.0.shards);
-        let read = shards.ranges((step.position, &step.state), &range, Priority::Backfill);
-        let outcome = if is_paced { shards.backfills().gently(read).await } else { read.await };
-        match outcome {
+        match shards.ranges((step.position, &step.state), &range, Priority::Backfill).await {
             Err(error) if passes(&error) => Ok(None),
             prefixes => {
                 let prefix = prefixes?.remove(0);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::fs;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Once, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -48,8 +48,8 @@ pub struct Generation {
     pub last_tombstone: AtomicU64,
     /// The one up to which tombstones have been compacted for room, and when that was last tried.
     pub tombstones_compacted: Mutex<(u64, Instant)>,
-    /// Completes when its files have grown large enough to be compressed densely.
-    pub has_grown: Once,
+    /// Whether parcels and the last level are compressed densely now.
+    pub is_dense: AtomicBool,
     /// How many files of parcels there have been.
     pub parcel_files: AtomicU64,
     pub(super) faults: Arc<Faults>,
@@ -93,7 +93,7 @@ impl Generation {
             counts: KnownCounts::default(),
             large_values: OnceLock::new(),
             large_value_bytes: usize::MAX.into(),
-            has_grown: Once::new(),
+            is_dense: AtomicBool::new(false),
             has_freed_gaps: Once::new(),
             last_tombstone: db.latest_sequence_number().into(),
             tombstones_compacted: Mutex::new((0, Instant::now())),
@@ -214,6 +214,11 @@ impl Generation {
         {
             std::thread::sleep(LARGE_VALUE_POLL);
         }
+    }
+
+    /// Whether a very large value would [wait](Self::make_way_for_large_value) for compactions, and may come.
+    pub fn holds_up_large_values(&self) -> bool {
+        self.large_values.get().is_some() && self.awaits_compaction_of(COMPACTED_FILES)
     }
 
     /// An iterator may hold a very large value of each file. So once any has been written or read, the threads that can wait take turns.

@@ -25,14 +25,14 @@
 //! replica that still lacks rows declines to answer, and goes on pulling.
 
 mod convoy;
+mod effort;
 mod intake;
 mod pull;
-mod rest;
 mod scan;
 mod small;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -45,8 +45,8 @@ use weir_net::Request;
 use weir_types::{IndexId, Position, ShardId};
 
 use self::convoy::Convoys;
+pub use self::effort::Effort;
 pub use self::intake::{Cursors, Debts, Intake, Pass};
-pub use self::rest::{Effort, Rest};
 pub use self::scan::{PAGE_BYTES, Pull, Rows, UnfinishedRow};
 use self::small::SmallTables;
 use crate::messages::Declined;
@@ -73,10 +73,6 @@ struct Parts {
     cores: usize,
     convoys: Convoys,
     small_tables: SmallTables,
-    /// The bits of an `f32`.
-    share: AtomicU32,
-    /// Each piece of work that is waiting for its part of that has a clone.
-    turn: Arc<tokio::sync::Mutex<()>>,
     /// The shards that each scan has yet to read, for as long as it runs.
     unread: Mutex<Vec<Weak<Unread>>>,
     /// For the scans that are packing a parcel.
@@ -134,16 +130,13 @@ impl Backfills {
 
     pub(crate) fn start(replica: Arc<Replica>, server: Arc<Server>) -> Self {
         let convoys = Convoys::new(server.clone(), &replica);
-        let (small_tables, share) = (SmallTables::default(), 1f32.to_bits().into());
         let threads = replica.engine.bulk_limits().threads;
         let this = Self(Arc::new(Parts {
             packing: tokio::sync::Semaphore::new(PARCELS_PER_THREAD * threads),
             local_pages: tokio::sync::Semaphore::new(LOCAL_PAGES_PER_THREAD * threads),
             replica,
             convoys,
-            small_tables,
-            share,
-            turn: Default::default(),
+            small_tables: SmallTables::default(),
             cores: server.cores,
             unread: Mutex::default(),
         }));
@@ -181,16 +174,6 @@ impl Backfills {
         all.retain(|scan| scan.strong_count() > 0);
         all.push(Arc::downgrade(&unread));
         unread
-    }
-
-    /// Sets the part of its time, up to 1, that this worker may spend storing each backfill.
-    pub fn set_share(&self, share: f32) {
-        self.0.share.store(share.to_bits(), Ordering::Relaxed);
-    }
-
-    /// That part. Other work that can wait keeps to it too.
-    pub fn share(&self) -> f32 {
-        f32::from_bits(self.0.share.load(Ordering::Relaxed))
     }
 
     /// How far the slowest worker has come with a declared index. It is done once every shard has

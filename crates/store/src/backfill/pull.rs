@@ -17,7 +17,6 @@ use weir_net::Address;
 use weir_types::{IndexId, Position, ShardId};
 
 use super::intake::Remainder;
-use super::rest::{MAX_REST, Rest};
 use super::scan::Pull;
 use super::{Backfills, Pass, Rows, Unread};
 use crate::inflow::{Inflow, Purpose};
@@ -40,11 +39,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const WORKERS_PER_ATTEMPT: usize = 12;
 const MAX_ATTEMPTS: usize = 5;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// How often a scan that waits for `weir.max_backfill_rate` reads it again.
+const RATE_POLL: Duration = Duration::from_millis(200);
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
-
-/// About what it takes to read a row of the table, and to make an entry of it.
-const ROW_COST: Duration = Duration::from_nanos(250);
-const ENTRY_COST: Duration = Duration::from_nanos(150);
 
 /// Some passes, and what their lanes share.
 pub(super) struct Scan<'a> {
@@ -106,7 +103,7 @@ impl Backfills {
 
     async fn carry_out(self, passes: Arc<[Pass]>) {
         let (replica, purpose) = (&self.0.replica, Purpose::Backfill(passes.clone()));
-        let inflow = &Mutex::new(Inflow::new(self.clone(), purpose, Rest::default()));
+        let inflow = &Mutex::new(Inflow::new(self.clone(), purpose));
         // A round is the last, unless what it has gathered is lost.
         for round in 0.. {
             let writer = replica.writer.lock().await;
@@ -178,7 +175,7 @@ impl Scan<'_> {
                     from: from.clone(),
                     since: self.remainder.since,
                     not_before,
-                    max_rows: max_rows.min(self.page_rows(self.backfills.share())),
+                    max_rows: max_rows.min(self.page_rows(replica.host.bulk().share())),
                 };
                 // A pull of another worker's pages must not wait here, since its convoy would wait too.
                 let turn = self.is_local.then(|| self.backfills.0.local_pages.acquire());
@@ -238,13 +235,7 @@ impl Scan<'_> {
         let _ = replica.history.wait_for(rows.at, CALL_TIMEOUT).await;
         let mut inflow = self.inflow.lock().await;
         let (began, scanned) = (Instant::now(), rows.scanned);
-        // Each worker reads about as much for others as it is sent.
-        let all = replica.stream.head().state.placement.shard_count();
-        let part =
-            if self.is_local { 1.0 } else { self.remainder.shards.len() as f64 / f64::from(all) };
-        let cost =
-            (ROW_COST + ENTRY_COST * self.passes.len() as u32).mul_f64(scanned as f64 * part);
-        if !inflow.add(rows.into_page(source, from), cost).await {
+        if !inflow.add(rows.into_page(source, from)).await {
             return false;
         }
         replica.rows_backfilled.inc_by(scanned);
@@ -254,7 +245,7 @@ impl Scan<'_> {
             let Some(early) = due.checked_sub(began.elapsed()).filter(|d| !d.is_zero()) else {
                 break;
             };
-            sleep(early.min(MAX_REST)).await;
+            sleep(early.min(RATE_POLL)).await;
         }
         true
     }

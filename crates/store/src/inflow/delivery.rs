@@ -17,9 +17,9 @@ use std::time::Duration;
 use futures::future::{OptionFuture, try_join_all};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
+use weir_net::Work;
 
 use super::{Gathered, Overtaken, Purpose};
-use crate::backfill::Rest;
 use crate::engine::{Batch, DeferringEngine, Engine, EngineError, Parcel, Snapshot, Write};
 use crate::sorter::{Part, Sorter};
 use crate::writer::{Condition, Writer};
@@ -39,11 +39,11 @@ const POLL: Duration = Duration::from_millis(10);
 pub const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Says whether the rows have been stored, and their cursors moved.
-pub async fn run(gathered: Gathered, purpose: &Purpose, pace: &Backfills, rest: &mut Rest) -> bool {
+pub async fn run(gathered: Gathered, purpose: &Purpose, pace: &Backfills) -> bool {
     if gathered.rows.bytes() <= pace.replica().engine.bulk_limits().batched_bytes {
-        return by_batches(gathered, purpose, pace, rest).await;
+        return by_batches(gathered, purpose, pace).await;
     }
-    let outcome = by_parcel(gathered, purpose.clone(), pace, rest).await;
+    let outcome = by_parcel(gathered, purpose.clone(), pace).await;
     if let Err(Some(error)) = &outcome {
         tracing::warn!(%error, "could not store some rows");
         if matches!(purpose, Purpose::Backfill(_)) {
@@ -53,18 +53,13 @@ pub async fn run(gathered: Gathered, purpose: &Purpose, pace: &Backfills, rest: 
     outcome == Ok(true)
 }
 
-async fn by_batches(
-    mut gathered: Gathered,
-    purpose: &Purpose,
-    pace: &Backfills,
-    rest: &mut Rest,
-) -> bool {
+async fn by_batches(mut gathered: Gathered, purpose: &Purpose, pace: &Backfills) -> bool {
     loop {
-        let purpose = purpose.clone();
+        let (work, purpose) = (purpose.work(), purpose.clone());
         let write =
             move |writer: &mut Writer| (write_batch(&mut gathered, &purpose, writer), gathered);
         let outcome;
-        (outcome, gathered) = rest.write(pace, write).await;
+        (outcome, gathered) = pace.write(work, write).await;
         if let Some(is_done) = outcome {
             return is_done;
         }
@@ -112,7 +107,6 @@ async fn by_parcel(
     gathered: Gathered,
     purpose: Purpose,
     pace: &Backfills,
-    rest: &mut Rest,
 ) -> Result<bool, GivenUp> {
     let Gathered { rows, mut overtaken, cursors, .. } = gathered;
     // Only backfills can be many.
@@ -138,7 +132,7 @@ async fn by_parcel(
     };
     let shares = rows.split(effort.threads);
     let busy = AtomicUsize::new(shares.len());
-    let shares = shares.into_iter().map(|rows| begin(rows).run(pace, rest.clone(), &busy));
+    let shares = shares.into_iter().map(|rows| begin(rows).run(pace, purpose.work(), &busy));
     let mut packed = try_join_all(shares).await?;
     let replica = pace.replica();
     let mut turn = std::pin::pin!(replica.delivering.lock());
@@ -150,8 +144,8 @@ async fn by_parcel(
         packed.iter_mut().try_for_each(|share| share.follow(&writer))?;
     };
     let (era, (report, outcome)) = (overtaken.era, oneshot::channel());
-    let engine = rest.write(pace, move |writer| defer(packed, report, writer)).await?;
-    let caught_up = rest.after(pace, replica.host.blocking(move || engine.catch_up())).await;
+    let engine = pace.write(purpose.work(), move |writer| defer(packed, report, writer)).await?;
+    let caught_up = replica.host.blocking(move || engine.catch_up()).await;
     // There is no outcome only if the engine has been given up.
     let delivered = outcome.await.map_err(|_| None)??.and(caught_up);
     let settle = move |writer: &mut Writer| {
@@ -204,7 +198,7 @@ impl Packing {
     async fn run(
         mut self,
         pace: &Backfills,
-        mut rest: Rest,
+        work: Work,
         busy: &AtomicUsize,
     ) -> Result<Self, GivenUp> {
         let (replica, mut has_more) = (pace.replica(), true);
@@ -213,8 +207,8 @@ impl Packing {
             if replica.is_short_of_room().await {
                 return Err(None);
             }
-            let step = replica.host.when_idle(move || self.advance().map(|more| (more, self)));
-            (has_more, self) = rest.after(pace, step).await?;
+            let step = replica.host.in_bulk(work, move || self.advance().map(|more| (more, self)));
+            (has_more, self) = step.await?;
         }
         busy.fetch_sub(1, Relaxed);
         while busy.load(Relaxed) > 0 || replica.engine.is_backlogged() {

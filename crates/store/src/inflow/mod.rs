@@ -22,12 +22,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, timeout};
+use weir_net::Work;
 use weir_types::{HashSet, IndexId, Position, ShardId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Backfills;
 use crate::Bucket;
-use crate::backfill::{Pass, Rest, UnfinishedRow};
+use crate::backfill::{Pass, UnfinishedRow};
 use crate::chunks::Chunks;
 use crate::sorter::Sorter;
 use crate::writer::Writer;
@@ -53,6 +54,16 @@ pub enum Purpose {
     Copy,
     /// The halves of shards that have [split](crate::split), in this index.
     Division(IndexId),
+}
+
+impl Purpose {
+    /// The kind of bulk work that it is to sort and store them.
+    fn work(&self) -> Work {
+        match self {
+            Purpose::Backfill(_) => Work::Packing,
+            Purpose::Copy | Purpose::Division(_) => Work::Copy,
+        }
+    }
 }
 
 /// How far some pages have come in one shard.
@@ -83,7 +94,6 @@ pub struct Page {
 pub struct Inflow {
     backfills: Backfills,
     purpose: Purpose,
-    rest: Rest,
     gathered: Option<Gathered>,
     delivering: Option<Delivering>,
     /// How often what was gathered has lately been lost. Each time halves what is put at risk.
@@ -161,8 +171,8 @@ impl Overtaken {
 }
 
 impl Inflow {
-    pub fn new(backfills: Backfills, purpose: Purpose, rest: Rest) -> Inflow {
-        Inflow { backfills, purpose, rest, gathered: None, delivering: None, losses: 0 }
+    pub fn new(backfills: Backfills, purpose: Purpose) -> Inflow {
+        Inflow { backfills, purpose, gathered: None, delivering: None, losses: 0 }
     }
 
     /// Where the next page of `shard` starts, if one is wanted.
@@ -193,10 +203,9 @@ impl Inflow {
         (self.gathered, self.losses) = (None, (self.losses + 1).min(u64::BITS - 1));
     }
 
-    /// Takes a page, and says whether it was of use. It took about `cost` to read.
-    pub async fn add(&mut self, page: Page, cost: Duration) -> bool {
+    /// Takes a page, and says whether it was of use.
+    pub async fn add(&mut self, page: Page) -> bool {
         let is_taken = self.gather(page, &[]).await;
-        self.rest.owe(&self.backfills, cost).await;
         self.deliver_if_due().await;
         is_taken
     }
@@ -289,8 +298,8 @@ impl Inflow {
             }
             let Some(layout) = layout else { continue };
             let (row, shards) = (row.clone(), shards.clone());
-            let make = replica.host.when_idle(move || row.entries(&layout, (&shards, count)));
-            let chunks = self.rest.after(&backfills, make).await;
+            let make = move || row.entries(&layout, (&shards, count));
+            let chunks = replica.host.in_bulk(self.purpose.work(), make).await;
             if !self.sort(chunks, count).await {
                 return false;
             }
@@ -306,13 +315,13 @@ impl Inflow {
             Purpose::Backfill(_) => Sorter::add,
             Purpose::Copy | Purpose::Division(_) => Sorter::add_in_order,
         };
-        let pile = backfills.replica().host.when_idle(move || {
+        let pile = backfills.replica().host.in_bulk(self.purpose.work(), move || {
             let piled = chunks.iter().try_for_each(|(shard, index, it)| {
                 add(&mut gathered.rows, (index, Bucket::of(shard, count)), it)
             });
             piled.map(|()| gathered)
         });
-        match self.rest.after(&backfills, pile).await {
+        match pile.await {
             Ok(gathered) => self.gathered = Some(gathered),
             Err(error) => {
                 tracing::warn!(%error, "could not sort some rows, which will be read again");
@@ -350,8 +359,7 @@ impl Inflow {
         };
         let (cursors, era) = (gathered.cursors.clone(), gathered.overtaken.era);
         let (purpose, backfills) = (self.purpose.clone(), self.backfills.clone());
-        let mut rest = self.rest.clone();
-        let run = async move { delivery::run(gathered, &purpose, &backfills, &mut rest).await };
+        let run = async move { delivery::run(gathered, &purpose, &backfills).await };
         self.delivering = Some(Delivering { cursors, era, task: JoinSet::from_iter([run]) });
     }
 

@@ -3,19 +3,15 @@
 //! A shard that is being copied follows the stream like any other, and each page of its older rows
 //! is read at the position that this worker has reached. So no snapshot is held for long, any replica can
 //! give the next page, and a restart resumes from the last that the [inflow](crate::inflow) has stored.
-//!
-//! What is copied must be written to a disk that clients' reads, and perhaps a
-//! voter's fsyncs, are waiting for. So while there are clients, copies yield as backfills do.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, Semaphore};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::timeout;
 use weir_net::Address;
 use weir_types::{Position, ShardId};
 
@@ -42,10 +38,6 @@ const SLOT_BYTES: usize = PAGE_BYTES / FULL_PAGE_SLOTS;
 const MAX_PAGE_BYTES: usize = 2 << 20;
 const MEMORY_SHARE: usize = 16;
 
-/// The bytes a second, for each core, that a worker's copies take their share of, and the least that they get:
-/// however much clients suffer, the shards are at risk until they are copied.
-const FULL_RATE: f32 = 200e6;
-const LEAST_RATE: f32 = 16e6;
 /// Tries once to copy each shard that is not whole. Those that are given to this worker meanwhile do not wait
 /// for the slowest of the others, unless the store is unsound: to replace it comes first.
 pub async fn copy_shards(replica: &Replica, server: &Server, sink: (&Backfills, &Mutex<Inflow>)) {
@@ -111,7 +103,6 @@ async fn copy(
             if !replica.has_spare_room().await {
                 return;
             }
-            let began = Instant::now();
             let Some((bucket, since, at, from)) = next_page(replica, inflow, shard).await else {
                 return;
             };
@@ -154,14 +145,11 @@ async fn copy(
                 unfinished: None,
                 end,
             };
-            if !inflow.lock().await.add(page, Duration::ZERO).await {
+            if !inflow.lock().await.add(page).await {
                 break;
             }
             (failures, taken) = (0, Some(from));
             replica.rows_copied.inc_by(rows);
-            if replica.stream.head().state.placement.live_replicas(shard).count() > 1 {
-                yield_to_clients(backfills, began, bytes).await;
-            }
             // The margin spares pages of about a slot from being read twice.
             if bytes <= SLOT_BYTES / 2 {
                 drop(room.split(room.num_permits() - 1));
@@ -199,17 +187,4 @@ fn before_lack(replica: &Replica, page: RawPage, bucket: Bucket, from: &[u8]) ->
 
 pub async fn ask(replica: &Replica, peer: &Address, request: CopyPage) -> Option<RawPage> {
     replica.endpoint.call(peer, request, CALL_TIMEOUT).await.ok()?.ok()
-}
-
-/// Waits until `bytes`, which were asked for when it `began`, have had their time after those of this worker's other copies.
-pub async fn yield_to_clients(backfills: &Backfills, began: Instant, bytes: usize) {
-    if backfills.share() < 1.0 {
-        let rate = (FULL_RATE * backfills.share()).max(LEAST_RATE) * backfills.cores() as f32;
-        let due = {
-            let mut paid_until = backfills.replica().copies_paid_until.lock();
-            *paid_until = began.max(*paid_until) + Duration::from_secs_f32(bytes as f32 / rate);
-            *paid_until
-        };
-        sleep_until(due).await;
-    }
 }

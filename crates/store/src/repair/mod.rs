@@ -36,7 +36,6 @@ pub use self::stranded::until_stranded;
 pub use self::vouching::others_are_ahead;
 use self::vouching::{has_been_overtaken, is_dispensable};
 use crate::Backfills;
-use crate::backfill::Rest;
 use crate::engine::EngineError;
 use crate::inflow::{Inflow, Purpose};
 use crate::server::Server;
@@ -50,8 +49,6 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// How long a damaged store with no room waits before each attempt to rewrite a part of itself. An attempt has
 /// peers read all its shards, and one that is damaged may be about to mend itself.
 const IN_PART_PATIENCE: Duration = Duration::from_secs(30);
-/// The least part of its time in which a worker stores what it has copied.
-const LEAST_SHARE: f32 = 0.3;
 
 /// A damaged store's wait for its next attempt to [rewrite a part](rewrite_in_part) of itself.
 struct Wait {
@@ -77,15 +74,13 @@ pub async fn run(replica: Arc<Replica>, server: Arc<Server>, backfills: Backfill
     tokio::spawn(checkpoints::remove_needless(replica.clone()));
     let (mut rewrite, mut had_room) = (None, true);
     let mut wait = Wait::first();
-    let mut inflow =
-        Mutex::new(Inflow::new(backfills.clone(), Purpose::Copy, Rest::with_least(LEAST_SHARE)));
+    let mut inflow = Mutex::new(Inflow::new(backfills.clone(), Purpose::Copy));
     loop {
         copy_shards(&replica, &server, (&backfills, &inflow)).await;
         inflow.get_mut().deliver().await;
         lost::serve_what_is_left(&replica).await;
         note_damage(&replica, &server).await;
-        let replaced =
-            replace_unsound_store(&replica, &mut rewrite, had_room, &mut wait, &backfills).await;
+        let replaced = replace_unsound_store(&replica, &mut rewrite, had_room, &mut wait).await;
         had_room = !matches!(replaced, Err(EngineError::Full(_)));
         match replaced {
             Ok(false) => {}
@@ -119,7 +114,6 @@ async fn replace_unsound_store(
     rewrite: &mut Option<Rewrite>,
     had_room: bool,
     wait: &mut Wait,
-    backfills: &Backfills,
 ) -> Result<bool, EngineError> {
     let writer = replica.writer.lock().await;
     let (condition, is_provisional) = (writer.condition(), writer.is_provisional());
@@ -149,7 +143,7 @@ async fn replace_unsound_store(
         *rewrite = begin_rewrite(replica, Vec::new()).await?;
     }
     if let Some(parts) = rewrite.take() {
-        let left = rewrite_parts(replica, parts, backfills).await?;
+        let left = rewrite_parts(replica, parts).await?;
         if !left.is_empty() {
             *rewrite = Some(left);
             sleep(RETRY_AFTER).await;
@@ -169,11 +163,11 @@ async fn replace_unsound_store(
     if is_well {
         return Ok(false);
     }
-    if !is_dispensable(replica, backfills).await {
+    if !is_dispensable(replica).await {
         if !is_overdue {
             return Ok(false);
         }
-        let replaced = rewrite_in_part(replica, wait.has_tried, backfills).await;
+        let replaced = rewrite_in_part(replica, wait.has_tried).await;
         *wait = Wait::again(replica.host.random());
         return replaced;
     }

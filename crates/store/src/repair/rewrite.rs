@@ -3,20 +3,20 @@
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use weir_net::Work;
 use weir_types::{IndexId, ShardId};
 
-use super::copy::{ask, yield_to_clients};
+use super::copy::ask;
 use super::lost::past_lost_chunk;
 use super::peers;
 use super::vouching::{Holders, Quorum, at_stake, reads_through, vouching};
 use crate::Bucket;
 use crate::engine::EngineError;
+use crate::keys;
 use crate::messages::CopyPage;
 use crate::raw_page::RawPage;
 use crate::store::Replica;
 use crate::writer::Writer;
-use crate::{Backfills, keys};
 
 /// How often in a row a page is read again at once, if the stream has made it useless meanwhile.
 const OVERTAKEN_RETRIES: u32 = 16;
@@ -44,17 +44,13 @@ pub async fn begin_rewrite(
 /// before it asks for the last time, and vouches for those shards again only when it has saved them again, or has kept them.
 ///
 /// The lowest address goes first, but may have less room. So one that `has_tried` goes out of turn.
-pub async fn rewrite_in_part(
-    replica: &Replica,
-    has_tried: bool,
-    backfills: &Backfills,
-) -> Result<bool, EngineError> {
+pub async fn rewrite_in_part(replica: &Replica, has_tried: bool) -> Result<bool, EngineError> {
     let Some((since, holders)) = at_stake(replica).await else { return Ok(false) };
     let quorum = Quorum::AllEvenDamaged { out_of_turn: has_tried };
     let vouchers = async |holders| vouching(replica, holders, since, quorum).await;
     let mut spare = Holders::new();
     for (shard, peers) in vouchers(holders).await.unwrap_or_default() {
-        let reads = peers.iter().map(|peer| reads_through(replica, peer, shard.shard(), backfills));
+        let reads = peers.iter().map(|peer| reads_through(replica, peer, shard.shard()));
         if !join_all(reads).await.contains(&false) {
             spare.push((shard, peers));
         }
@@ -64,7 +60,7 @@ pub async fn rewrite_in_part(
         return Ok(false);
     }
     let Some(parts) = begin_rewrite(replica, without.clone()).await? else { return Ok(false) };
-    if !rewrite_parts(replica, parts, backfills).await?.is_empty() {
+    if !rewrite_parts(replica, parts).await?.is_empty() {
         return Err(EngineError::Failed("some of its rows are not to be had".into()));
     }
     let _no_flush = replica.flushing.lock().await;
@@ -84,17 +80,13 @@ pub async fn rewrite_in_part(
 
 /// Rewrites `parts`, a few at a time, and gives what is left of them. After an error no more are begun, but those under way
 /// are awaited, so that none writes to a successor that has been abandoned.
-pub async fn rewrite_parts(
-    replica: &Replica,
-    parts: Rewrite,
-    backfills: &Backfills,
-) -> Result<Rewrite, EngineError> {
+pub async fn rewrite_parts(replica: &Replica, parts: Rewrite) -> Result<Rewrite, EngineError> {
     let waiting = Mutex::new(parts.into_iter());
     let next = || waiting.lock().next();
     let rewrite_some = || async {
         let mut left = Rewrite::new();
         while let Some((part, from)) = next() {
-            let stuck_at = rewrite_part(replica, part, from, backfills).await;
+            let stuck_at = rewrite_part(replica, part, from).await;
             let stuck_at = stuck_at.inspect_err(|_| *waiting.lock() = Vec::new().into_iter())?;
             left.extend(stuck_at.map(|from| (part, from)));
         }
@@ -113,12 +105,11 @@ async fn rewrite_part(
     replica: &Replica,
     (index, bucket): (IndexId, Bucket),
     mut from: Bytes,
-    backfills: &Backfills,
 ) -> Result<Option<Bytes>, EngineError> {
     let (prefix, shard) = (keys::shard_prefix(index, bucket), bucket.shard());
     let mut overtaken = 0;
     while from.starts_with(&prefix) {
-        let began = Instant::now();
+        let turn = replica.host.bulk().turn(Work::Copy).await;
         let begun = replica.writer.lock().await.begin_rewritten_page((index, bucket));
         let Some((at, disk)) = begun else { break };
         let (start, schema) = (from.clone(), replica.history.latest().1.schema.clone());
@@ -126,7 +117,7 @@ async fn rewrite_part(
             let page = RawPage::of(&*disk, (index, bucket), &start).ok();
             page.filter(|_| !schema.may_be_abandoned(&*disk, (index, bucket)))
         };
-        let mut page = replica.host.blocking(read).await;
+        let mut page = replica.host.blocking(move || turn.spend(read)).await;
         let mut peers = peers(replica, shard).into_iter();
         while let (None, Some(peer)) = (&page, peers.next()) {
             let request = CopyPage::new(at, shard, from.clone());
@@ -136,7 +127,9 @@ async fn rewrite_part(
         }
         let finish =
             move |writer: &mut Writer| (writer.finish_rewritten_page(at, page.as_ref()), page);
-        let (is_written, page) = replica.write(finish).await;
+        // It waits only before the page is read, or writes would overtake more pages.
+        let turn = replica.host.bulk().turn_now(Work::Copy);
+        let (is_written, page) = replica.write(move |writer| turn.spend(|| finish(writer))).await;
         let (is_written, Some(page)) = (is_written?, page) else {
             if let Some(next) = past_lost_chunk(replica, (index, bucket), &from).await {
                 from = next;
@@ -145,7 +138,6 @@ async fn rewrite_part(
             tracing::warn!(%index, %shard, "no replica gives some rows that this store cannot read");
             return Ok(Some(from));
         };
-        yield_to_clients(backfills, began, page.bytes()).await;
         if is_written {
             (from, overtaken) = (page.resume.unwrap_or_default(), 0);
         } else if overtaken < OVERTAKEN_RETRIES {

@@ -6,16 +6,16 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use weir_cluster::Progress;
-use weir_net::Address;
+use weir_net::{Address, Work};
 use weir_types::{Position, ShardId};
 
-use super::copy::{ask, yield_to_clients};
+use super::copy::ask;
 use super::{CALL_TIMEOUT, CHECK_INTERVAL, peers};
+use crate::Bucket;
 use crate::holdings::Holding;
 use crate::messages::{CopyPage, Inventory, Stock};
 use crate::store::Replica;
 use crate::writer::Condition;
-use crate::{Backfills, Bucket};
 
 /// How often a page is asked for again before a peer is taken not to have it.
 const READ_RETRIES: u32 = 5;
@@ -44,7 +44,7 @@ pub async fn at_stake(replica: &Replica) -> Option<(Position, Holders)> {
 /// this one: the others are sound, and have just read it through. Stale stores would wait for each other
 /// in that way, so one of them [goes first](goes_before). A stale one also goes before a damaged one, which is
 /// up to date, and never goes on the strength of any that is unsound.
-pub async fn is_dispensable(replica: &Replica, backfills: &Backfills) -> bool {
+pub async fn is_dispensable(replica: &Replica) -> bool {
     let Some((since, holders)) = at_stake(replica).await else { return false };
     let writer = replica.writer.lock().await;
     let is_stale = writer.condition() == Condition::Stale || writer.is_provisional();
@@ -56,7 +56,7 @@ pub async fn is_dispensable(replica: &Replica, backfills: &Backfills) -> bool {
     let quorum = if is_stale { Quorum::AllButUnsound(Some(&own)) } else { Quorum::All };
     let Some(sound) = vouching(replica, holders.clone(), since, quorum).await else { return false };
     for (shard, peers) in &sound {
-        let reads = peers.iter().map(|peer| reads_through(replica, peer, shard.shard(), backfills));
+        let reads = peers.iter().map(|peer| reads_through(replica, peer, shard.shard()));
         if join_all(reads).await.contains(&false) {
             return false;
         }
@@ -163,18 +163,15 @@ pub async fn inventories(replica: &Replica, holders: &Holders) -> BTreeMap<Addre
     join_all(all.into_iter().map(ask)).await.into_iter().flatten().collect()
 }
 
-pub async fn reads_through(
-    replica: &Replica,
-    peer: &Address,
-    shard: ShardId,
-    backfills: &Backfills,
-) -> bool {
+pub async fn reads_through(replica: &Replica, peer: &Address, shard: ShardId) -> bool {
     let (mut next, mut failures) = (Some(Bytes::new()), 0);
     while let Some(from) = next.clone() {
+        let turn = replica.host.bulk().turn(Work::Copy).await;
         let (began, at) = (Instant::now(), replica.history.applied());
         match ask(replica, peer, CopyPage::new(at, shard, from)).await {
             Some(page) => {
-                yield_to_clients(backfills, began, page.bytes()).await;
+                // The peer reads it as it would a miss, so this worker pays.
+                turn.settle(began.elapsed());
                 (next, failures) = (page.resume, 0);
             }
             None if failures == READ_RETRIES => return false,

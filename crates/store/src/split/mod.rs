@@ -23,18 +23,15 @@ mod view;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use weir_types::{IndexId, ShardId};
 
 pub use self::inheritance::Inheritance;
-use crate::backfill::Rest;
 use crate::inflow::{Cursor, Inflow, Page, Purpose};
 use crate::server::Server;
 use crate::{Backfills, keys};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
-/// The least part of its time that a division gets. Loads wait for it, and so does the next split.
-const LEAST_SHARE: f32 = 0.15;
 
 /// Divides one index after another, for the life of the node.
 pub async fn run(server: Arc<Server>, pace: Backfills) {
@@ -49,8 +46,7 @@ pub async fn run(server: Arc<Server>, pace: Backfills) {
             else {
                 break;
             };
-            let mut inflow =
-                Inflow::new(pace.clone(), Purpose::Division(index), Rest::with_least(LEAST_SHARE));
+            let mut inflow = Inflow::new(pace.clone(), Purpose::Division(index));
             for heir in heirs {
                 while add_page((index, heir), &mut inflow, &server, &pace).await == Some(true) {}
             }
@@ -72,15 +68,11 @@ async fn add_page(
     let (at, part) = (writer.written_keys()?.0, (index, writer.bucket(shard)));
     drop(writer);
     let start = from.clone().max(keys::shard_prefix(part.0, part.1).to_vec().into());
-    let began = Instant::now();
     let page = server.page_of_part(part, start, (baseline, at)).await.ok()?;
     let end = Cursor { resume: page.resume, ..Cursor::default() };
     Some(
         inflow
-            .add(
-                Page { at, baseline, shard, from, chunks: page.chunks, unfinished: None, end },
-                began.elapsed(),
-            )
+            .add(Page { at, baseline, shard, from, chunks: page.chunks, unfinished: None, end })
             .await,
     )
 }

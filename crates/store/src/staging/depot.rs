@@ -10,11 +10,11 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, timeout_at};
 use weir_cluster::MigrationId;
+use weir_net::Work;
 
 use super::manifest::chunk_label;
 use super::{Finding, Gather, Inspect, Inspection, Records, Stage, Unstaged};
 use crate::Bucket;
-use crate::backfill::Rest;
 use crate::engine::EngineError;
 use crate::store::Replica;
 use crate::writer::Writer;
@@ -31,8 +31,8 @@ const PAGE_BYTES: usize = 512 << 10;
 pub struct Depot {
     replica: Arc<Replica>,
     pace: Backfills,
-    /// Held while records are stored, so that all loads together keep to one share.
-    turn: Mutex<Rest>,
+    /// Held while records are stored, so that loads take the writer one at a time.
+    turn: Mutex<()>,
     inspected: Notify,
     bytes_staged: Counter,
 }
@@ -59,10 +59,12 @@ impl Depot {
 
     async fn store(&self, load: MigrationId, mut records: Records) -> Result<(), Unstaged> {
         self.bytes_staged.inc_by(records.bytes() as u64);
-        let mut rest = self.turn.lock().await;
+        let _turn = self.turn.lock().await;
         while !records.is_empty() {
             let first = records.take_first(PAGE_BYTES);
-            rest.write(&self.pace, move |writer: &mut Writer| writer.stage(load, &first)).await?;
+            self.pace
+                .write(Work::Load, move |writer: &mut Writer| writer.stage(load, &first))
+                .await?;
         }
         Ok(())
     }
@@ -166,11 +168,12 @@ impl Depot {
         &self,
         mut inspection: Inspection,
     ) -> Result<Option<Inspection>, EngineError> {
-        let (mut rest, number) = (Rest::default(), inspection.number);
+        let number = inspection.number;
         loop {
-            let step = self.replica.host.blocking(move || (inspection.advance(), inspection));
+            let turn = self.replica.host.bulk().turn(Work::Load).await;
+            let step = move || (turn.spend(|| inspection.advance()), inspection);
             let more;
-            (more, inspection) = rest.after(&self.pace, step).await;
+            (more, inspection) = self.replica.host.blocking(step).await;
             if !self.replica.writer.lock().await.inspections().0.is_wanted(number) {
                 return Ok(None);
             }
