@@ -22,10 +22,10 @@ use tokio::time::{Instant, sleep, timeout_at};
 use weir_format::Versioned;
 use weir_types::shared;
 
-use crate::calls::{Calls, News, Opened, Outcome, Review, Terms};
+use crate::calls::{Calls, News, Opened, Outcome, Review, Standards, Terms};
 use crate::endpoint::UNREADABLE;
 use crate::frame::{self, Header};
-use crate::{CallError, Hedging, Request, outbox::Outbox, period::Period, traffic::Traffic};
+use crate::{CallError, Request, outbox::Outbox, period::Period, traffic::Traffic};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// Silent intervals before a ping, and before hanging up. Counting intervals rather than time means
@@ -129,9 +129,9 @@ impl Caller {
         self.state.lock().calls.abandon(call);
     }
 
-    /// Tells the calls that have become slow, and pings the peer if some may be, or if the link `is_to_be_timed`.
-    pub fn review(&self, hedging: &mut Hedging, now: Instant, is_to_be_timed: bool) -> Review {
-        let review = self.state.lock().calls.review(hedging, now, is_to_be_timed);
+    /// Tells the calls that have become slow, and pings the peer if some may be.
+    pub fn review(&self, standards: Standards, now: Instant) -> Review {
+        let review = self.state.lock().calls.review(standards, now);
         if review.needs_ping {
             self.ping();
         }

@@ -94,6 +94,15 @@ struct Ping {
     sent: Option<Instant>,
 }
 
+/// What a [review](Calls::review) goes by.
+pub struct Standards<'a> {
+    pub hedging: &'a mut Hedging,
+    /// How long a peer may say nothing. It is no longer than the delay of the hedging.
+    pub silence: Duration,
+    /// Whether the link is to be pinged in any case, to learn its round trip.
+    pub is_to_be_timed: bool,
+}
+
 /// What a [review](Calls::review) has found.
 #[derive(Default)]
 pub struct Review {
@@ -103,8 +112,6 @@ pub struct Review {
     /// How many calls with a patience have been answered since the last, and how long they took beyond their slack.
     pub answered: u32,
     pub took: Duration,
-    /// The sum of the logarithms of their whole times, in microseconds.
-    pub log_took: f32,
     /// Whether it needs another.
     pub is_due_again: bool,
 }
@@ -117,6 +124,8 @@ pub struct Calls {
     waiting: usize,
     /// The peer has read the calls up to this one, for it has answered that or a ping behind it.
     read_upto: u64,
+    /// When it last answered either.
+    heard: Option<Instant>,
     ping: Option<Ping>,
     next_review: Review,
     /// How long large frames have been on their way, in either direction.
@@ -196,14 +205,13 @@ impl Calls {
 
     /// Ends a call with what its peer has said, unless it has ended or been abandoned. Gives whom to wake.
     pub fn answer(&mut self, number: u64, outcome: Outcome, now: Instant) -> Option<Waker> {
-        self.read_upto = self.read_upto.max(number.min(self.last));
+        (self.read_upto, self.heard) = (self.read_upto.max(number.min(self.last)), Some(now));
         self.ping.take_if(|ping| ping.follows < self.read_upto);
         self.ping.iter_mut().for_each(|ping| ping.has_heard_reply = true);
         let slot = self.slots.get_mut(slot_of(number));
         let slot = slot.filter(|slot| slot.number == number && slot.is_waiting())?;
         if let (Some(patience), Ok(_)) = (slot.terms.patience, &outcome) {
             self.next_review.answered += 1;
-            self.next_review.log_took += ((now - slot.sent).as_secs_f32() * 1e6).max(1.0).ln();
             self.next_review.took +=
                 Hedging::capped((now - slot.sent).saturating_sub(patience.slack));
         }
@@ -220,7 +228,7 @@ impl Calls {
 
     pub fn note_pong(&mut self, now: Instant) {
         let Some(Ping { follows, sent, .. }) = self.ping.take() else { return };
-        self.read_upto = self.read_upto.max(follows);
+        (self.read_upto, self.heard) = (self.read_upto.max(follows), Some(now));
         self.next_review.ping_took = sent.map(|sent| now - sent).or(self.next_review.ping_took);
     }
 
@@ -247,34 +255,37 @@ impl Calls {
         }
     }
 
-    /// Tells the calls that have become slow. It is to be called a few times in each [delay](Hedging::delay).
+    /// Tells the calls that have become slow. It is to be called a few times in each `silence`.
     ///
-    /// A call that the peer is not known to have read is followed by a ping, once it has taken half of its time. One
-    /// ping serves all the calls before it.
-    pub fn review(&mut self, hedging: &mut Hedging, now: Instant, is_to_be_timed: bool) -> Review {
+    /// A call that the peer is not known to have read is followed by a ping, once it has taken half of its time, or half
+    /// of the `silence` with no reply to any call. One ping serves all the calls before it.
+    pub fn review(&mut self, standards: Standards, now: Instant) -> Review {
+        let Standards { hedging, silence, is_to_be_timed } = standards;
         let mut review = Review { is_due_again: false, ..std::mem::take(&mut self.next_review) };
         self.ping.iter_mut().for_each(|ping| ping.reviews += 1);
         let ignored = self.ping.as_ref().filter(|ping| ping.reviews >= REVIEWS_FOR_PONG);
-        let delay = hedging.delay();
+        let (delay, is_quiet) =
+            (hedging.delay(), self.heard.is_none_or(|at| now - at >= silence / 2));
         for (_, slot) in
             self.slots.iter_mut().filter(|(_, it)| it.is_waiting() && !it.has_been_slow)
         {
             let Some(Patience { slack, factor }) = slot.terms.patience else { continue };
             let (waited, allowed) = (now - slot.sent, delay + slack);
             let slow = match ignored {
-                _ if waited < allowed / 2 => None,
                 _ if slot.number <= self.read_upto => {
                     let allowed = (allowed * factor).min(slot.terms.timeout / 2);
                     (waited >= allowed && hedging.is_due(waited)).then_some(Slow::Late)
                 }
                 None => {
-                    review.needs_ping = self.ping.is_none();
+                    let unchecked = if is_quiet { silence + slack } else { allowed };
+                    review.needs_ping |= self.ping.is_none() && waited >= unchecked / 2;
                     None
                 }
-                Some(_) if waited < allowed => None,
                 // These need no budget, since their callers pass the peer over from now on.
-                Some(ping) if !ping.has_heard_reply => Some(Slow::Silent),
-                Some(_) => hedging.is_due(waited).then_some(Slow::Late),
+                Some(ping) if !ping.has_heard_reply => {
+                    (waited >= silence + slack).then_some(Slow::Silent)
+                }
+                Some(_) => (waited >= allowed && hedging.is_due(waited)).then_some(Slow::Late),
             };
             (slot.news, slot.has_been_slow) = (slow.map(News::Slow), slow.is_some());
             slot.waker.take_if(|_| slow.is_some()).into_iter().for_each(Waker::wake);

@@ -311,6 +311,11 @@ impl Endpoint {
         self.0.server.lookout.delay()
     }
 
+    /// How long a peer may say nothing, not even to a ping, before this node turns to others. It is no longer than that.
+    pub fn silence_delay(&self) -> Duration {
+        self.0.server.lookout.silence()
+    }
+
     /// Like [`call`](Self::call), for a request that is [served in parts](Self::serve_in_parts). Gives those in order, and
     /// then the last reply or the error.
     pub fn call_in_parts<R: Request>(

@@ -1,5 +1,9 @@
 //! Finds the slow calls of all a node's links, with one timer. That runs only while some call has a [patience](crate::Patience).
+//!
+//! It also times pings, which wait for no gap and no work. So they tell what the network and the peers' threads take, and
+//! how soon a peer that says nothing has stalled, however long calls take.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -7,21 +11,24 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::calls::Standards;
 use crate::{Hedging, Stage, Waits, caller::Caller};
 
 /// No call is slow sooner.
 const LEAST_HEDGE_DELAY: Duration = Duration::from_millis(15);
-const REVIEWS_PER_DELAY: u32 = 4;
-/// The round trip goes by about so many calls, or by the last two reviews if those have had more.
-const AVERAGED_TRIPS: u32 = 256;
-/// While it has calls, a node times one of its links this often.
+/// A peer is silent after so many round trips. On virtual machines, about one trip in a hundred takes six times the median.
+const SILENT_TRIPS: u32 = 8;
+const REVIEWS_PER_SILENCE: u32 = 4;
+/// While it has calls, a node times one of its links this often. The round trip is the median of so many of the last.
 const PING_INTERVAL: Duration = Duration::from_millis(50);
+const KEPT_PINGS: usize = 9;
 
 pub struct Lookout {
     waits: Waits,
     state: Mutex<State>,
-    /// A copy of the delay of its hedging.
+    /// Copies of the delay of its hedging, and of the round trip.
     delay_micros: AtomicU64,
+    trip_micros: AtomicU64,
 }
 
 struct State {
@@ -29,8 +36,7 @@ struct State {
     links: Vec<Arc<Caller>>,
     /// It is the node's, so that a slow link is slow beside the others, and all share one budget.
     hedging: Hedging,
-    /// A moving average of the logarithms of calls' microseconds. A few costly calls hardly move it.
-    log_trip: f32,
+    pings: VecDeque<Duration>,
     /// When it last timed a link, and how often it has.
     timed: Instant,
     timings: usize,
@@ -39,11 +45,12 @@ struct State {
 impl Lookout {
     pub fn new(waits: Waits) -> Self {
         let (hedging, timed) = (Hedging::new(LEAST_HEDGE_DELAY), Instant::now());
-        let state = State { links: Vec::new(), hedging, log_trip: 0.0, timed, timings: 0 };
+        let state = State { links: Vec::new(), hedging, pings: VecDeque::new(), timed, timings: 0 };
         Lookout {
             waits,
             state: Mutex::new(state),
             delay_micros: AtomicU64::new(LEAST_HEDGE_DELAY.as_micros() as u64),
+            trip_micros: AtomicU64::new(0),
         }
     }
 
@@ -52,9 +59,14 @@ impl Lookout {
         Duration::from_micros(self.delay_micros.load(Relaxed))
     }
 
-    /// How long a typical call takes.
+    /// How long a typical ping takes.
     pub fn round_trip(&self) -> Duration {
-        Duration::from_micros(self.state.lock().log_trip.exp() as u64)
+        Duration::from_micros(self.trip_micros.load(Relaxed))
+    }
+
+    /// How long a peer may say nothing before it is silent.
+    pub fn silence(&self) -> Duration {
+        (self.round_trip() * SILENT_TRIPS).max(LEAST_HEDGE_DELAY).min(self.delay())
     }
 
     /// Reviews `link` until that needs no more.
@@ -64,7 +76,7 @@ impl Lookout {
             let lookout = self.clone();
             tokio::spawn(async move {
                 loop {
-                    sleep(lookout.delay() / REVIEWS_PER_DELAY).await;
+                    sleep(lookout.silence() / REVIEWS_PER_SILENCE).await;
                     if !lookout.review() {
                         return;
                     }
@@ -76,24 +88,31 @@ impl Lookout {
 
     /// Says whether any link is left.
     fn review(&self) -> bool {
-        let (State { links, hedging, log_trip, timed, timings }, now) =
-            (&mut *self.state.lock(), Instant::now());
+        let State { links, hedging, pings, timed, timings } = &mut *self.state.lock();
+        let (now, silence) = (Instant::now(), self.silence());
         let to_be_timed = (now - *timed >= PING_INTERVAL).then(|| {
             (*timed, *timings) = (now, timings.wrapping_add(1));
             Arc::as_ptr(&links[*timings % links.len()])
         });
-        let (mut answered, mut took, mut log_took) = (0, Duration::ZERO, 0.0);
+        let (mut answered, mut took) = (0, Duration::ZERO);
         links.retain(|link| {
-            let review = link.review(hedging, now, Some(Arc::as_ptr(link)) == to_be_timed);
-            review.ping_took.inspect(|took| self.waits.note(Stage::Ping, || *took));
+            let is_to_be_timed = Some(Arc::as_ptr(link)) == to_be_timed;
+            let review = link.review(Standards { hedging, silence, is_to_be_timed }, now);
+            review.ping_took.inspect(|&took| self.note_ping(pings, took));
             (answered, took) = (answered + review.answered, took + review.took);
-            log_took += review.log_took;
             review.is_due_again
         });
         hedging.answered_all(answered, took);
-        *log_trip +=
-            (log_took - *log_trip * answered as f32) / AVERAGED_TRIPS.max(2 * answered) as f32;
         self.delay_micros.store(hedging.delay().as_micros() as u64, Relaxed);
         !links.is_empty()
+    }
+
+    fn note_ping(&self, pings: &mut VecDeque<Duration>, took: Duration) {
+        self.waits.note(Stage::Ping, || took);
+        pings.truncate(KEPT_PINGS - 1);
+        pings.push_front(took);
+        let mut sorted = Vec::from(pings.clone());
+        sorted.sort_unstable();
+        self.trip_micros.store(sorted[(sorted.len() - 1) / 2].as_micros() as u64, Relaxed);
     }
 }

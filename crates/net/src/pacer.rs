@@ -5,8 +5,8 @@
 //! would come to share its packet.
 //!
 //! - A node has a budget of sends. Beyond it the node runs up a debt of time, which settles where it sends just what it may.
-//! - A node that is short of time spends a part of its usual round trip. That costs little where calls wait anyway, and
-//!   shrinks as soon as they do not, so threads are not left idle for it.
+//! - A node that is short of time spends a part of a ping's round trip. That costs little where calls wait anyway, for the
+//!   network or for threads, and shrinks as soon as they do not. A call's own time would include the gap, and so prolong it.
 //!
 //! Packets to clients cost as much, so such a node also lets a reply [wait](Pacer::reply_hold) for the rest of its pipeline.
 //!
@@ -37,9 +37,8 @@ const BURST: Duration = Duration::from_millis(20);
 const MAX_DEBT: Duration = Duration::from_millis(4);
 const MAX_GAP: Duration = Duration::from_millis(16);
 
-/// A reply to a client may wait for so many round trips, since the slowest of several calls takes about that long.
-const HELD_TRIPS: f32 = 2.0;
-const MAX_REPLY_HOLD: Duration = Duration::from_millis(25);
+/// A reply to a client may wait for a round trip, but no longer than this.
+const MAX_REPLY_HOLD: Duration = Duration::from_millis(5);
 
 /// One node's pace of sends.
 pub struct Pacer {
@@ -63,6 +62,7 @@ pub struct Load {
     pub busy: f32,
     pub threads: usize,
     pub peers: usize,
+    /// That of a ping.
     pub round_trip: Duration,
 }
 
@@ -81,7 +81,7 @@ impl Pacer {
         let strain = ((busy - STRAINED.0) / (STRAINED.1 - STRAINED.0)).clamp(0.0, 1.0);
         let enough = (second * peers as u32 / SENDS_WHEN_BUSY).min(MAX_GAP);
         let gap = round_trip.mul_f32(SPARE_TRIP * strain).min(enough);
-        let hold = round_trip.mul_f32(HELD_TRIPS * strain).min(MAX_REPLY_HOLD);
+        let hold = round_trip.mul_f32(strain).min(MAX_REPLY_HOLD);
         let hold = if hold < LEAST_WAIT { Duration::ZERO } else { hold };
         self.reply_hold_micros.store(hold.as_micros() as u32, Relaxed);
         let budget = &mut *self.budget.lock();
@@ -112,7 +112,7 @@ mod tests {
     const IDLE: (f32, u64) = (0.1, 50);
     const SATURATED: (f32, u64) = (1.0, 50);
 
-    /// Sends so many `frames` in a second, each on any of some `links`, from a node that is so `busy` and whose calls take so
+    /// Sends so many `frames` in a second, each on any of some `links`, from a node that is so `busy` and whose pings take so
     /// many milliseconds. Gives the sends, and a frame's mean wait.
     fn play(links: usize, frames: u32, (busy, trip_ms): (f32, u64)) -> (u32, Duration) {
         let (pacer, start, mut random) =
@@ -174,8 +174,8 @@ mod tests {
             pacer.adapt(Load { busy, threads: USUAL_THREADS, peers: 39, round_trip });
             (pacer.reply_hold().as_secs_f32() * 1e3).round()
         };
-        assert_eq!([0.1, 0.575, 1.0].map(|busy| hold(busy, 8_000)), [0.0, 8.0, 16.0]);
-        assert_eq!([400, 1_000_000].map(|trip| hold(1.0, trip)), [0.0, 25.0]);
+        assert_eq!([0.1, 0.575, 1.0].map(|busy| hold(busy, 4_000)), [0.0, 2.0, 4.0]);
+        assert_eq!([400, 1_000_000].map(|trip| hold(1.0, trip)), [0.0, 5.0]);
     }
 
     #[test]

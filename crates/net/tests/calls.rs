@@ -480,7 +480,10 @@ fn linger(Linger(millis): Linger) -> Begun<u64> {
 
 /// Runs `client` with a connection to a server of those, which is a millisecond away.
 fn simulate_lingering(client: impl AsyncFnOnce(Endpoint) + 'static) {
-    let latency = Duration::from_millis(1);
+    simulate_lingering_at(Duration::from_millis(1), client);
+}
+
+fn simulate_lingering_at(latency: Duration, client: impl AsyncFnOnce(Endpoint) + 'static) {
     let mut builder = turmoil::Builder::new();
     builder.min_message_latency(latency).max_message_latency(latency).tcp_capacity(1 << 16);
     let mut simulation = builder.simulation_duration(PATIENCE).build();
@@ -530,22 +533,41 @@ fn a_peer_that_answers_its_ping_gets_more_time_for_a_costly_call() {
     });
 }
 
+/// Makes a call each millisecond for a second, which the server takes so many `millis` to answer. Gives the node's writes.
+async fn keep_calling(endpoint: &Endpoint, millis: u64, busy: f32) -> u32 {
+    let (before, mut calls) = (metric(endpoint, "weir_net_writes_total"), Vec::new());
+    for _ in 0..1000 {
+        endpoint.note_load(busy, 40);
+        calls.push(ask(endpoint, millis, 16));
+        sleep(Duration::from_millis(1)).await;
+    }
+    futures::future::try_join_all(calls).await.unwrap();
+    metric(endpoint, "weir_net_writes_total") - before
+}
+
 #[test]
-fn a_busy_node_spaces_its_sends_only_as_far_as_its_calls_wait_anyway() {
+fn a_busy_node_spaces_its_sends_only_as_far_as_its_pings_wait_anyway() {
+    simulate_lingering_at(Duration::from_millis(10), async |endpoint| {
+        let counts = [keep_calling(&endpoint, 0, 0.1).await, keep_calling(&endpoint, 0, 1.0).await];
+        assert!(counts[0] >= 1000 && counts[1] < 150, "{counts:?}");
+    });
     simulate_lingering(async |endpoint| {
-        // It makes a call each millisecond, which the server takes so many to answer.
-        let writes = async |millis, busy| {
-            let (before, mut calls) = (metric(&endpoint, "weir_net_writes_total"), Vec::new());
-            for _ in 0..1000 {
-                endpoint.note_load(busy, 40);
-                calls.push(ask(&endpoint, millis, 16));
-                sleep(Duration::from_millis(1)).await;
-            }
-            futures::future::try_join_all(calls).await.unwrap();
-            metric(&endpoint, "weir_net_writes_total") - before
-        };
-        let counts = [writes(20, 0.1).await, writes(20, 1.0).await, writes(0, 1.0).await];
-        assert!(counts[0] >= 1000 && counts[1] < 150 && counts[2] > 2 * counts[1], "{counts:?}");
+        keep_calling(&endpoint, 20, 1.0).await;
+        let writes = keep_calling(&endpoint, 20, 1.0).await;
+        assert!(writes > 300, "{writes}: the server's own time is no reason to wait");
+    });
+}
+
+#[test]
+fn a_peer_that_stalls_is_soon_found_silent_however_long_its_calls_usually_take() {
+    simulate_lingering(async |endpoint| {
+        keep_calling(&endpoint, 100, 0.1).await;
+        let mut costly = ask(&endpoint, 100, 16);
+        assert_eq!(costly.reply_or_slow().await, Ok(Some(100)));
+        turmoil::hold("client", "server");
+        let mut call = ask(&endpoint, 100, 16);
+        assert_eq!((call.reply_or_slow().await, call.slow()), (Ok(None), Some(Slow::Silent)));
+        assert!(call.took() < endpoint.hedge_delay() / 8, "{:?}", call.took());
     });
 }
 
