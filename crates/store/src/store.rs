@@ -161,8 +161,11 @@ impl Shards {
 }
 
 fn serve(endpoint: &Endpoint, server: &Arc<Server>, replica: &Replica) {
-    let reader = server.clone();
-    endpoint.serve_promptly(move |request: Ask| reader.answer_peer(request));
+    let (reader, stream) = (server.clone(), replica.stream.clone());
+    endpoint.serve_promptly(move |request: Ask| {
+        stream.note_asked_about(request.at);
+        reader.answer_peer(request)
+    });
     let reader = server.clone();
     endpoint.serve(move |Withdraw(id)| {
         reader.withdraw(id);

@@ -5,7 +5,8 @@
 //! someone else.
 
 use std::pin::pin;
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, future::join_all};
@@ -15,15 +16,18 @@ use weir_net::Address;
 use weir_plan::Changes;
 use weir_types::Position;
 
+use super::detour::Detour;
 use super::window::Slot;
 use super::{IN_TOUCH, Shared, Step};
 use crate::encoded::{Encoded, process};
-use crate::protocol::{Fetch, Fetched};
+use crate::protocol::{Fetch, Fetched, HOLD};
 
 /// Generous, for a very large entry. A dead parent is noticed sooner, by its missing proofs.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// Long enough for a large entry too, though a voter that is silent is waited for.
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// No proofs come by a detour, so only this ends one to a dead worker. It does not run while a large entry arrives.
+const DETOUR_TIMEOUT: Duration = HOLD.saturating_mul(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// A parent is left if it lacks an entry that was committed this long ago.
@@ -31,17 +35,35 @@ const LAGGING: Duration = Duration::from_millis(300);
 
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// What to do after a fetch.
+enum Next {
+    AskAgain,
+    Pause,
+    /// The source lacks what is needed, or lags.
+    Shun,
+    AskInstead(Address),
+}
+
 impl Shared {
     fn takes_entries(&self) -> bool {
         !self.is_halted.load(Ordering::Relaxed) && !self.has_diverged()
     }
 
     pub(super) async fn fetch_entries(self: Arc<Self>) {
+        let mut detour = Detour::default();
         while self.takes_entries() {
             self.window.make_room().await;
             self.with_parent(async |parent| {
-                if !self.fetch(&parent).await {
-                    sleep(RETRY_PAUSE).await;
+                let other = detour.around(&parent);
+                match self.fetch(&detour, [&parent, other.as_ref().unwrap_or(&parent)]).await {
+                    Next::AskAgain => {}
+                    Next::AskInstead(source) => self.begin_detour(&mut detour, parent, source),
+                    _ if other.is_some() => detour.end(),
+                    Next::Shun if !self.route.lock().is_voter(&parent) => {
+                        self.route.lock().shun(&parent);
+                        sleep(RETRY_PAUSE).await;
+                    }
+                    Next::Shun | Next::Pause => sleep(RETRY_PAUSE).await,
                 }
             })
             .await;
@@ -113,23 +135,36 @@ impl Shared {
         None
     }
 
-    /// Returns whether `parent` is worth asking again at once.
-    async fn fetch(&self, parent: &Address) -> bool {
+    /// Takes entries from `source`, which is `parent` or stands in for it.
+    async fn fetch(&self, detour: &Detour, [parent, source]: [&Address; 2]) -> Next {
         let overdue = self.proofs.committed_before(LAGGING);
         let request = Fetch { after: self.window.head().stamp(), follows: true };
-        let mut replies = pin!(self.endpoint.call_in_parts(parent, request, FETCH_TIMEOUT));
+        let timeout = if source == parent { FETCH_TIMEOUT } else { DETOUR_TIMEOUT };
+        let mut replies = pin!(self.endpoint.call_in_parts(source, request, timeout));
+        let its_head = AtomicU64::new(0);
+        let known = || Position(its_head.load(Ordering::Relaxed));
+        let mut better_source = pin!(self.better_source(detour, [parent, source], known));
         let mut of_use = true;
-        while of_use && let Some(reply) = replies.next().await {
+        while of_use {
+            let reply = tokio::select! {
+                biased;
+                reply = replies.next() => reply,
+                other = &mut better_source => return Next::AskInstead(other),
+            };
+            let Some(reply) = reply else { return Next::AskAgain };
             let head = self.window.head();
             of_use = match reply {
                 // The head has been moved by another fetch, or has not taken all of the last part.
-                Ok(Fetched::Entries { after, .. }) if after != head.stamp() => return true,
+                Ok(Fetched::Entries { after, .. }) if after != head.stamp() => {
+                    return Next::AskAgain;
+                }
                 Ok(Fetched::Entries { entries, head: theirs, .. }) => {
+                    its_head.store(theirs.0, Ordering::Relaxed);
                     self.receive(head, entries).await && theirs >= overdue
                 }
                 Ok(Fetched::Start { position, time, state }) => {
                     if !self.may_follow(position, &state).await {
-                        return false;
+                        return Next::Pause;
                     }
                     tracing::info!(
                         "the log now starts at {position}; skipping from {}",
@@ -141,15 +176,11 @@ impl Shared {
                     true
                 }
                 Ok(Fetched::Forgotten) => false,
-                Err(_) => return false,
+                Err(_) => return Next::Pause,
             };
             self.window.make_room().await;
         }
-        let mut route = self.route.lock();
-        if !of_use && !route.is_voter(parent) {
-            route.shun(parent);
-        }
-        of_use
+        Next::Shun
     }
 
     /// Adds the entries that follow `head` to the window. Returns whether they were intact.

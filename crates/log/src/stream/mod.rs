@@ -4,6 +4,7 @@
 //! serves the workers below it in the tree, exactly as a voter serves those at the top.
 
 mod copying;
+mod detour;
 mod downlink;
 mod draws;
 mod load_guard;
@@ -123,6 +124,7 @@ struct Shared {
     parting: watch::Sender<Option<Parting>>,
     route: Mutex<Route>,
     parent: watch::Sender<Option<Address>>,
+    detours: detour::Detours,
     complaints: Mutex<BTreeMap<Address, String>>,
     news: Mutex<News>,
     commit_requests: Lanes<mpsc::Sender<Ticket>>,
@@ -199,6 +201,7 @@ impl Stream {
             parting: watch::Sender::new(None),
             route,
             parent: watch::Sender::new(None),
+            detours: detour::Detours::new(&host),
             complaints: Mutex::default(),
             news: Mutex::new(News {
                 own,
@@ -249,6 +252,14 @@ impl Stream {
     /// Waits until `position` has been received, and gives the head.
     pub async fn wait_for(&self, position: Position) -> Arc<Step> {
         self.0.window.wait_for(position).await
+    }
+
+    /// Notes that a peer has `position`, and waits for this worker to have it too. A source that is slow with it is [left](detour).
+    #[inline]
+    pub fn note_asked_about(&self, position: Position) {
+        if position.0 as i64 > self.0.position.get() {
+            self.0.detours.asked_about.send_replace(position);
+        }
     }
 
     /// The steps that follow `position`, at least one. Safe to cancel.

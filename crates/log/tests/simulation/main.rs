@@ -141,6 +141,29 @@ fn losing_a_relay_refuses_no_read() {
     goes_unnoticed(10, |cluster| cluster.record().relay());
 }
 
+/// No stall is long enough for its proofs to be missed, or its entries to be overdue.
+#[test]
+fn the_children_of_a_relay_that_keeps_stalling_do_not_stall_with_it() {
+    for seed in seeds(0..3) {
+        let mut cluster = Cluster::running(seed, 3, 12);
+        let relay = cluster.record().relay();
+        cluster.record().are_homes = true;
+        for _ in 0..20 {
+            cluster.freeze(&relay);
+            cluster.run_for(SECOND / 20);
+            let spread = cluster.record().received();
+            cluster.run_for(SECOND / 7);
+            let has_it = |(worker, (position, ..)): (&String, &(_, _, _))| {
+                *worker == relay || spread <= *position
+            };
+            assert!(cluster.record().saved.iter().all(has_it), "seed {seed}");
+            cluster.heal();
+            cluster.run_for(SECOND / 5);
+        }
+        cluster.converge();
+    }
+}
+
 #[test]
 fn a_leader_feeds_few_workers_though_all_turn_to_it() {
     let mut cluster = Cluster::running(1, 3, 44);

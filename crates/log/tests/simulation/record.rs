@@ -40,6 +40,8 @@ pub struct Record {
     pub bulk_writer: Option<String>,
     /// Whether strict reads follow each other closely.
     pub reads_strictly_often: bool,
+    /// Whether each worker is asked about the latest position that any has, as a home is.
+    pub are_homes: bool,
     pub strict_reads: usize,
     /// For each strict read, how many verdicts had been given when it began, and its position.
     pub checks: Vec<(usize, Position)>,

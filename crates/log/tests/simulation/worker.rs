@@ -191,6 +191,9 @@ impl Worker {
         loop {
             sleep(Duration::from_millis(10)).await;
             let mut record = self.record.borrow_mut();
+            if record.are_homes {
+                self.stream.note_asked_about(record.received());
+            }
             let mut tightest = None;
             // Tight bounds leave a wrong proof no room to hide in.
             for bound in (1..=40).rev().map(|steps| Duration::from_millis(25 * steps)) {

@@ -25,6 +25,7 @@ impl Views {
     /// Answers a read there and then, if its plan and its rows are at hand.
     pub(super) fn host(&self, read: ForwardedRead) -> Begun<Hosted> {
         self.0.homes.hosted.inc();
+        self.0.homes.stream.note_asked_about(read.floor);
         let bounds = (read.floor, read.ceiling);
         let Some(query) = self.plan_at_hand(&read) else {
             return self.put_up(self.clone().answer_guest(read));
