@@ -20,7 +20,12 @@ impl Views {
         parts.shards.endpoint().serve_promptly(move |read| views.host(read));
         let mut last = Progress::default();
         loop {
-            last = parts.homes.review(&parts.cells, &parts.metrics, &last);
+            last = parts.homes.review(
+                parts.shards.endpoint().address(),
+                &parts.cells,
+                &parts.metrics,
+                &last,
+            );
             parts.guest_plans.drop_unused();
             sleep(REVIEW_INTERVAL).await;
         }

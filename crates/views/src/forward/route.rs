@@ -103,8 +103,9 @@ impl Views {
             let (ceiling, time, state) = (step.position, step.entry.time, step.state.clone());
             Some(Route { home, ceiling, time, state, slot, _place: place })
         };
-        let others =
-            replicas_for(me, key, &step.state.placement).into_iter().take_while(|&it| it != me);
+        let replicas =
+            replicas_for(me, key, &step.state.placement, homes.shares_zone.load(Relaxed));
+        let others = replicas.into_iter().take_while(|&it| it != me);
         for home in others.filter(|&home| !homes.newcomers.is_spared(home, hash)) {
             if !homes.promptness.spares(&home, hash) {
                 return route(home);
@@ -118,8 +119,16 @@ impl Views {
 }
 
 /// The homes that the gateway `me` has for a key, best first. Each zone that has a replica pools its own caches.
-fn replicas_for(me: WorkerId, key: &Key, placement: &Placement) -> Vec<WorkerId> {
+/// A worker that `shares_zone` with no other has nothing to pool, and would read its files for what the home has in memory.
+fn replicas_for(
+    me: WorkerId,
+    key: &Key,
+    placement: &Placement,
+    shares_zone: bool,
+) -> Vec<WorkerId> {
     let (mut homes, zone) = (placement.homes(key), &placement.workers[&me].zone);
-    homes.sort_by_key(|home| placement.workers[home].zone != *zone);
+    if shares_zone {
+        homes.sort_by_key(|home| placement.workers[home].zone != *zone);
+    }
     homes
 }

@@ -13,14 +13,14 @@ mod newcomers;
 mod policy;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Semaphore;
 use weir_cluster::WorkerId;
 use weir_dataflow::Cells;
 use weir_log::Stream;
-use weir_net::{Host, Promptness};
+use weir_net::{Address, Host, Promptness};
 
 use self::limits::*;
 pub use self::limits::{FORWARD_FUEL, MAX_PARAMS_BYTES};
@@ -39,6 +39,8 @@ pub(crate) struct Homes {
     pub newcomers: Newcomers,
     /// About how many of a hundred shards are not on this worker.
     pub remote_percent: AtomicU32,
+    /// Whether another worker is up in its zone.
+    pub shares_zone: AtomicBool,
     pub promptness: Promptness<WorkerId>,
     /// A place for each read that may be away at once, and for each guest that may be waiting here.
     pub away: Arc<Semaphore>,
@@ -67,6 +69,7 @@ impl Homes {
             tally: Tally::within(config.view_memory),
             newcomers: Newcomers::default(),
             remote_percent: AtomicU32::new(0),
+            shares_zone: AtomicBool::new(true),
             promptness: Promptness::default(),
             away: Arc::new(Semaphore::new(places)),
             guests: Arc::new(Semaphore::new(places)),
@@ -82,7 +85,13 @@ impl Homes {
     }
 
     /// Adapts to what has happened since the `last` review.
-    pub fn review(&self, cells: &Cells, metrics: &Metrics, last: &Progress) -> Progress {
+    pub fn review(
+        &self,
+        me: &Address,
+        cells: &Cells,
+        metrics: &Metrics,
+        last: &Progress,
+    ) -> Progress {
         let head = self.stream.head();
         let (placement, misses) = (&head.state.placement, metrics.misses.get());
         let forwarded = self.forwarded.get();
@@ -90,6 +99,10 @@ impl Homes {
             let local_percent = 100 * placement.replication() / placement.up_workers().len().max(1);
             self.remote_percent.store(100_usize.saturating_sub(local_percent) as u32, Relaxed);
             self.newcomers.review(placement.up_workers());
+            let zone = |worker: &WorkerId| &placement.workers[worker].zone;
+            let own = placement.worker_at(me).map(|me| zone(&me));
+            let neighbours = placement.up_workers().iter().filter(|it| Some(zone(it)) == own);
+            self.shares_zone.store(neighbours.count() > 1, Relaxed);
         }
         cells.keep_trail(self.reach.review(misses - last.misses + forwarded - last.forwarded));
         Progress { misses, forwarded }

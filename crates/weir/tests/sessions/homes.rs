@@ -17,9 +17,13 @@ const TICK: &str = "UPDATE clock SET tick = tick + 1 WHERE id = 0 RETURNING tick
 
 /// Each owner's page looks up eight items of its own, and shows the clock.
 fn site(workers: usize, keeping: &str) -> Cluster {
+    site_in_zones(workers, 1, keeping)
+}
+
+fn site_in_zones(workers: usize, zones: usize, keeping: &str) -> Cluster {
     let (options, keeping) = (Options::new(env!("CARGO_BIN_EXE_weir")), Some(keeping.to_owned()));
     let cluster =
-        Cluster::start(Options { voters: 1, workers, zones: 1, keeping, ..options }).unwrap();
+        Cluster::start(Options { voters: 1, workers, zones, keeping, ..options }).unwrap();
     let mut client = Client::connect(cluster.workers[0].sql());
     for statement in [
         "CREATE TABLE clock (id int PRIMARY KEY, tick int)",
@@ -195,6 +199,21 @@ fn workers_that_count(cluster: &Cluster, counter: &str, work: impl FnOnce()) -> 
     let before = Vec::from_iter(counts());
     work();
     counts().zip(before).filter(|(now, before)| now > before).count()
+}
+
+#[test]
+fn a_replica_that_is_alone_in_its_zone_leaves_cold_keys_to_their_home() {
+    let cluster = site_in_zones(4, 4, "forwarded");
+    let mut clients = Vec::from_iter((0..4).map(|worker| connect(&cluster, worker)));
+    let mut owners = 0..;
+    let round = || {
+        let owner = owners.next().unwrap();
+        let work = || clients.iter_mut().for_each(|client| _ = read(client, (owner, 1), 1));
+        let computing = workers_that_count(&cluster, MISSES, work);
+        ensure!(computing == 1, "{computing} workers have computed it");
+        Ok(())
+    };
+    wait_for("one worker to compute it", round).unwrap();
 }
 
 #[test]
