@@ -1,5 +1,7 @@
 # Idle time for background work
 
+The probe, the rests and the niceness below have been replaced by [one budget](one-budget.md). Idle threads and idle turns remain.
+
 **The problem.** At 70% of the peak, the first read of a new ranking took other readers' p99 from 3.4 to 397 ms. A heavy key had a slice of a millisecond in every round of tasks, which is up to half of a thread.
 Its scans, like a backfill's pages and sorts, ran on further threads at the clients' priority. Half a core on top of 70% is an overload, and its queue is the tail.
 

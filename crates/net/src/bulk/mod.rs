@@ -43,19 +43,28 @@ pub enum Work {
     Copy,
     /// The engine's compactions.
     Compaction,
+    /// Loading a shard of an index into memory.
+    Segment,
 }
 
 impl Work {
-    const ALL: [Work; 6] =
-        [Work::Scan, Work::Packing, Work::Lookup, Work::Load, Work::Copy, Work::Compaction];
+    const ALL: [Work; 7] = [
+        Work::Scan,
+        Work::Packing,
+        Work::Lookup,
+        Work::Load,
+        Work::Copy,
+        Work::Compaction,
+        Work::Segment,
+    ];
 
     /// The part of the worker's threads that it gets however busy the machine is. A backfill is two kinds. A copy gets
-    /// the most, since its shard may be short of a replica.
+    /// the most, since its shard may be short of a replica, and so do segments, which make reads cheaper.
     pub fn floor(self) -> f32 {
         match self {
             Work::Scan | Work::Packing => 1.0 / 32.0,
             Work::Lookup | Work::Load | Work::Compaction => 1.0 / 16.0,
-            Work::Copy => 1.0 / 8.0,
+            Work::Copy | Work::Segment => 1.0 / 8.0,
         }
     }
 }

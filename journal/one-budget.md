@@ -1,0 +1,47 @@
+# One budget for bulk work
+
+**The problem.** On twelve machines at 73% of their peak, the loss of a worker failed 18M requests. The measured causes were these.
+
+- Compactions obeyed no throttle. After each ingest they took up to two of a worker's five cores, a third of a profile, led by LZ4HC. A niceness of 8 did not stop them. With only those threads in `SCHED_IDLE`, reads rose by 22, 30, 7 and 0%.
+- The throttle of backfills and copies compared clients' delays with a learned "usual". It took a lasting overload for usual, and gave its full share in two thirds of the samples while the median read took 10 s.
+- Six mechanisms each took what it thought was spare: that throttle, rests by wall time, a rate of bytes for copies, a probe with a second throttle for idle threads, the niceness, and the pace of segments' loads. None saw the others.
+
+## What sets the budget
+
+| Option | |
+|---|---|
+| Clients' delays, against a fixed limit | No limit suits both 3 ms on one machine and 150 ms on twelve. A worker also sees other workers' delays, and yields for nothing. Argued |
+| The time for which the worker's own threads are busy | It does not see a network tunnel (10 to 15% of those machines), their hosts (9 to 14%, and up to 49), or other nodes |
+| The kernel's priorities alone | An unprivileged thread cannot leave `SCHED_IDLE`, so there would be no floor, and a starved compaction can hold RocksDB's mutex. Priorities also mean nothing across control groups, or against a quota. Argued |
+| What is idle, plus what bulk work has just taken | Each of several nodes on one machine would claim all of the idle time. Argued |
+| **A multiple of the idle time** | Chosen (`net/src/bulk/load.rs`) |
+
+The share of the worker's threads is three times the machine's idle part beyond a tenth. Bulk work uses that idle time up, so the total settles at three quarters of what clients leave beyond the tenth, with one worker on the machine or with sixteen.
+Idle time is that of the cores which the process may use, from `/proc/stat`, or what is left of a control group's quota. Time that waits for the disk is not idle.
+
+A machine may be full of other programs, such as a compiler. So the share is also at least `1 - 2 × busy`, where `busy` is of the worker's own threads and includes their waits for a core. With no clients there is no limit.
+
+The reserve, the gain and the floors were chosen from that run's figures: 21% idle when calm, 17% with a worker lost, and 45 to 150 core-seconds of copying on each worker. They were not tuned.
+
+## Floors
+
+Each kind has its own, so that a long backfill cannot starve a copy. What floors let through is charged to the common account too. One piece delays the next by at most 250 ms, so very large pieces pass their floor.
+
+A waiting piece holds a place in time, and no lock. A queue behind a mutex was the first design, but a future that holds such a lock and is not being polled would stop all others.
+
+## Slowing a compaction
+
+| Option | |
+|---|---|
+| RocksDB's rate limiter | It counts bytes written, whose cost differs with the compression and the size of rows, and it slows flushes too |
+| Hold a compaction at its start, or pause them all | One of 200 MB then runs for seconds at full speed |
+| **A compaction filter that keeps every row, and sleeps** | Chosen (`store-rocks/src/compactions.rs`). It runs on the compaction's thread, outside RocksDB's mutex, and pays every 128 KB |
+
+The floor doubles with every two of the stream's files in level 0 beyond six, and from sixteen there is no limit. RocksDB slows writes at twenty. A parcel's files do not count, since they raise that limit too, and to hurry for them is what caused the overload.
+There is no limit either on a disk that is nearly full, while a store is being replaced, or if level 0 has not been looked at for 2 s. Compactions now have the usual priority, so a hurried one is not starved by other programs.
+
+**It costs** a call for each row. With a filter RocksDB also rewrites a file that a manual compaction could have moved, which affects only the freeing of deleted rows. Tombstones do not reach a filter, so a compaction of nothing else is not slowed.
+
+## Compression
+
+LZ4HC takes 2.5 times as long as LZ4, for [an eighth fewer bytes](cold-reads.md). Beside clients a store now uses LZ4, unless it has over a third of its room. So a site that is loaded with no clients, or one whose disks are tight, stores what it did.
