@@ -33,6 +33,8 @@ pub struct Backlog {
     /// The files in level 0, and how many of them may be parcels', which do not count towards RocksDB's limits.
     pub files: u64,
     pub parcel_files: u64,
+    /// Whether a parcel waits for those that are running.
+    pub is_awaited: bool,
     /// Whether a write waits for compactions for some other reason, or soon may.
     pub is_urgent: bool,
 }
@@ -45,7 +47,8 @@ impl Backlog {
         }
         let doublings = of_stream.saturating_sub(PRESSING_FILES) as f32 / 2.0;
         // Deliveries wait for such a backlog, so compactions get what a copy would.
-        let for_deliveries = if self.files >= BACKLOG_FILES { Work::Copy.floor() } else { 0.0 };
+        let is_awaited = self.is_awaited || self.files >= BACKLOG_FILES;
+        let for_deliveries = if is_awaited { Work::Copy.floor() } else { 0.0 };
         (Work::Compaction.floor() * doublings.exp2()).max(for_deliveries)
     }
 }
@@ -135,7 +138,8 @@ mod tests {
 
     #[test]
     fn the_floor_rises_with_the_streams_files_and_not_with_a_parcels() {
-        let floor = |files, parcel_files| Backlog { files, parcel_files, is_urgent: false }.floor();
+        let floor =
+            |files, parcel_files| Backlog { files, parcel_files, ..Backlog::default() }.floor();
         let by_stream = [4, 8, 12, 14, 16].map(|files| floor(files, 0));
         assert_eq!(by_stream, [0.0625, 0.125, 0.5, 1.0, f32::INFINITY]);
         assert_eq!([104, 116].map(|files| floor(files, 100)), [0.125, f32::INFINITY]);

@@ -134,6 +134,7 @@ impl RocksEngine {
         Backlog {
             files: generation.property(&properties::num_files_at_level(0)),
             parcel_files: self.level_zero.allowance(),
+            is_awaited: generation.is_paused_for_parcel(),
             // A successor has a level 0 of its own.
             is_urgent: self.generations.successor().is_ok()
                 || self.generations.is_tight()

@@ -219,6 +219,10 @@ impl Parcel for RocksParcel {
         Ok(())
     }
 
+    fn clear_way(&self) -> bool {
+        self.generations.current().pause_for_parcel()
+    }
+
     fn prepare(&mut self) -> Result<(), EngineError> {
         self.seal()?;
         // The delivery flushes again, and deals with any failure.
@@ -233,6 +237,7 @@ impl Parcel for RocksParcel {
         }
         self.level_zero.admit(self.files.len(), &self.generations.current());
         self.generations.persevere(|generation| self.ingest(batch, generation))?;
+        self.generations.current().end_pause_for_parcel();
         self.generations.mirror(|successor| self.ingest(batch, successor));
         Ok(())
     }
@@ -271,4 +276,55 @@ fn a_delivery_does_not_wait_for_compactions_that_get_no_processor() {
         parcel.put(&[1], b"in bulk").unwrap();
         parcel.deliver(&Batch::default()).unwrap();
     }
+}
+
+#[test]
+fn a_parcel_waits_for_the_compaction_that_spans_it_and_then_lies_at_the_bottom() {
+    use parking_lot::RwLock;
+    use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
+
+    use crate::tombstones::{LAST_LEVEL, files};
+    use crate::{MIB, Sizes, options};
+
+    struct Gated(Arc<RwLock<()>>, std::sync::mpsc::Sender<()>);
+    impl EventListener for Gated {
+        fn on_compaction_begin(&self, _: &CompactionJobInfo) {
+            let _ = self.1.send(());
+            drop(self.0.read());
+        }
+    }
+    let (folder, gate) = (tempfile::tempdir().unwrap(), Arc::<RwLock<()>>::default());
+    let (has_begun, begun) = std::sync::mpsc::channel();
+    let mut options = options(64 * MIB, Sizes::new(64 * MIB, 1024 * MIB));
+    options.add_event_listener(Gated(gate.clone(), has_begun));
+    let generations =
+        Arc::new(Generations::open(folder.path().into(), options.clone(), MIB).unwrap());
+    let (generation, closed) = (generations.current(), gate.write());
+    let flush_four = || {
+        for _ in 0..4 {
+            [[1], [3]].iter().for_each(|key| generation.db.put(key, b"by the stream").unwrap());
+            generation.flush().unwrap();
+        }
+    };
+    flush_four();
+    begun.recv().unwrap();
+    let mut parcel =
+        Box::new(RocksParcel::new((generations.clone(), Arc::default()), options, MIB, 1000));
+    parcel.put(&[2], b"in bulk").unwrap();
+    let is_clear = || {
+        generations.pace_compactions();
+        parcel.clear_way()
+    };
+    assert!(!is_clear() && !is_clear());
+    flush_four();
+    drop(closed);
+    while !is_clear() {
+        std::thread::yield_now();
+    }
+    assert!(begun.try_recv().is_err());
+    parcel.deliver(&Batch::default()).unwrap();
+    let ingested = files(&generation).find(|file| file.start_key == Some(vec![2]));
+    assert_eq!(ingested.unwrap().level, LAST_LEVEL);
+    generations.pace_compactions();
+    begun.recv().unwrap();
 }

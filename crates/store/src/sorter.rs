@@ -64,6 +64,8 @@ pub struct Sorter {
     memory_bytes: usize,
     all_bytes: Arc<AtomicU64>,
     held_bytes: usize,
+    /// What the writer's withheld rows take of the memory.
+    pub lent_bytes: usize,
     bytes: u64,
     /// The pile that is being given, and the whole key of the last entry.
     merge: Merge,
@@ -92,8 +94,19 @@ struct Pile {
 
 impl Sorter {
     fn new(spill: Arc<Spill>, memory_bytes: usize, all_bytes: Arc<AtomicU64>) -> Sorter {
-        let (piles, held_bytes, bytes, merge, key, long_entry) = Default::default();
-        Sorter { piles, spill, memory_bytes, all_bytes, held_bytes, bytes, merge, key, long_entry }
+        let (piles, held_bytes, lent_bytes, bytes, merge, key, long_entry) = Default::default();
+        Sorter {
+            piles,
+            spill,
+            memory_bytes,
+            all_bytes,
+            held_bytes,
+            lent_bytes,
+            bytes,
+            merge,
+            key,
+            long_entry,
+        }
     }
 
     /// The size of all that it has been given.
@@ -157,7 +170,8 @@ impl Sorter {
     pub fn add(&mut self, part: Part, chunk: &[u8]) -> Result<(), EngineError> {
         self.count(part, chunk);
         let shares = self.sharers().min(MAX_SHARES);
-        let (room, block_bytes) = (self.memory_bytes / shares, self.block_bytes());
+        let room = self.memory_bytes.saturating_sub(self.lent_bytes) / shares;
+        let block_bytes = self.block_bytes();
         let pile = self.piles.entry(part).or_default();
         let spill = Arc::get_mut(&mut self.spill).expect("it has not been split");
         // It may be one very large row.

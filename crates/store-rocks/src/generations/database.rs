@@ -20,11 +20,13 @@ use crate::direct::Direct;
 use crate::disk_watch::DiskWatch;
 use crate::parcel::PARCELS;
 use crate::ticks::{Header, Ticks};
-use crate::{Files, MAX_DELETED, engine_error, manifest};
+use crate::{BACKLOG_FILES, Files, MAX_DELETED, engine_error, manifest};
 
 /// How long there are no compactions after one has failed, unless there is room for them sooner. Each would
 /// fill the disk again for a moment.
 const COMPACTION_PAUSE: Duration = Duration::from_secs(60);
+/// How long none begins after a parcel has asked for that, unless it is delivered sooner.
+const PAUSE_FOR_PARCEL: Duration = Duration::from_secs(10);
 /// RocksDB compacts the files of level 0 once there are this many.
 const COMPACTED_FILES: u64 = 4;
 const LARGE_VALUE_PATIENCE: Duration = Duration::from_secs(1);
@@ -65,6 +67,10 @@ struct CompactionPause {
     /// When a pause was last ended early. Room may not be what was lacking, and a quota does not show in
     /// the disk's measure, so that is not tried again at once.
     cut_short_at: Option<Instant>,
+    /// Until when a parcel wants none to begin.
+    for_parcel_until: Option<Instant>,
+    /// Whether RocksDB has been told, for either reason.
+    is_in_force: bool,
 }
 
 impl Generation {
@@ -174,11 +180,22 @@ impl Generation {
         deleted.push_back((prefix.to_vec(), self.db.latest_sequence_number()));
     }
 
-    /// Pauses compactions after one has failed, or lets them go on. While they are paused, no write
+    /// Pauses compactions after one has failed and before a parcel, or lets them go on. While they are paused, no write
     /// waits for them.
     pub(super) fn pace_compactions(&self, has_room: impl FnOnce() -> bool) {
-        // Only this changes it. The lock is not held meanwhile: a disk may hang, and clients' threads take it too.
-        let CompactionPause { since, mut cut_short_at } = *self.compaction_pause.lock();
+        self.follow_failures(has_room);
+        // The lock is not held meanwhile: a disk may hang, and clients' threads take it too.
+        let pause = *self.compaction_pause.lock();
+        let is_wanted = pause.since.is_some() || self.is_paused_for_parcel();
+        if is_wanted != pause.is_in_force {
+            // It takes effect even if the disk refuses RocksDB's record of its options.
+            let _ = self.db.set_options(&[("disable_auto_compactions", &is_wanted.to_string())]);
+            self.compaction_pause.lock().is_in_force = is_wanted;
+        }
+    }
+
+    fn follow_failures(&self, has_room: impl FnOnce() -> bool) {
+        let CompactionPause { since, mut cut_short_at, .. } = *self.compaction_pause.lock();
         let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < COMPACTION_PAUSE);
         let pause = self.faults.compaction_failed.swap(false, Ordering::SeqCst);
         if !pause && (since.is_none() || self.faults.is_damaged.load(Ordering::SeqCst)) {
@@ -191,15 +208,39 @@ impl Generation {
             cut_short_at = Some(Instant::now());
         }
         let since = pause.then(Instant::now);
-        *self.compaction_pause.lock() = CompactionPause { since, cut_short_at };
-        // It takes effect even if the disk refuses RocksDB's record of its options.
-        let _ = self.db.set_options(&[("disable_auto_compactions", &pause.to_string())]);
+        let mut pause = self.compaction_pause.lock();
+        (pause.since, pause.cut_short_at) = (since, cut_short_at);
+    }
+
+    /// Has no compaction begin for a while, and says whether none is running. RocksDB ingests no file beneath
+    /// a running one that spans it, and each one from level 0 spans everything.
+    pub fn pause_for_parcel(&self) -> bool {
+        // Parcels that come one after another must not keep level 0 from being compacted.
+        if self.property(&properties::num_files_at_level(0)) >= BACKLOG_FILES {
+            return false;
+        }
+        let mut pause = self.compaction_pause.lock();
+        pause.for_parcel_until = Some(Instant::now() + PAUSE_FOR_PARCEL);
+        let is_in_force = pause.is_in_force;
+        drop(pause);
+        is_in_force && self.property(properties::NUM_RUNNING_COMPACTIONS) == 0
+    }
+
+    pub fn is_paused_for_parcel(&self) -> bool {
+        self.compaction_pause.lock().for_parcel_until > Some(Instant::now())
+    }
+
+    pub fn end_pause_for_parcel(&self) {
+        self.compaction_pause.lock().for_parcel_until = None;
     }
 
     /// Whether so many files wait for a compaction that is to be expected.
     pub fn awaits_compaction_of(&self, files: u64) -> bool {
-        self.property(&properties::num_files_at_level(0)) >= files
-            && self.compaction_pause.lock().since.is_none()
+        self.property(&properties::num_files_at_level(0)) >= files && self.expects_compactions()
+    }
+
+    fn expects_compactions(&self) -> bool {
+        !self.compaction_pause.lock().is_in_force
     }
 
     /// Waits a while for flushes and compactions to keep up, before a very large value is written. Each of the files
@@ -208,7 +249,7 @@ impl Generation {
         self.large_values.get_or_init(Default::default);
         let began = Instant::now();
         while began.elapsed() < LARGE_VALUE_PATIENCE
-            && self.compaction_pause.lock().since.is_none()
+            && self.expects_compactions()
             && (self.property(properties::NUM_IMMUTABLE_MEM_TABLE) > 0
                 || self.property(&properties::num_files_at_level(0)) >= COMPACTED_FILES)
         {

@@ -26,13 +26,13 @@ impl Backfills {
         self.0.cores
     }
 
-    /// For a parcel of about `bytes`. Beside clients it takes one core, unless it `is_urgent`. And it then has few files,
-    /// since it will lie over their writes, where their reads must look in each.
-    pub(crate) fn effort(&self, bytes: u64, is_urgent: bool) -> Effort {
+    /// For a parcel of about `bytes`. Beside clients it has few files,
+    /// since it may lie over their writes, where their reads must look in each.
+    pub(crate) fn effort(&self, bytes: u64) -> Effort {
         let replica = &self.0.replica;
         let (limits, is_idle) = (replica.engine.bulk_limits(), !replica.host.bulk().has_clients());
         let worthwhile = (bytes / (BATCHES_PER_THREAD * limits.batched_bytes)) as usize;
-        let cores = if is_idle || is_urgent { self.0.cores.min(limits.threads) } else { 1 };
+        let cores = self.0.cores.min(limits.threads);
         Effort {
             threads: worthwhile.min(cores).max(1),
             file_bytes: if is_idle { limits.file_bytes } else { u64::MAX },

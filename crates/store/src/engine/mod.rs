@@ -191,6 +191,11 @@ pub trait Parcel: Any + Send {
     fn seal(&mut self) -> Result<(), EngineError>;
     /// Seals it, and adds the layers of another parcel of the same engine.
     fn append(&mut self, later: Box<dyn Parcel>) -> Result<(), EngineError>;
+    /// Asks the engine to begin none of its own work until the delivery, which could not put the rows beneath that work.
+    /// Says whether none is under way. The request lapses after some seconds.
+    fn clear_way(&self) -> bool {
+        true
+    }
     /// Seals it, and makes a delivery in the next moments quick.
     fn prepare(&mut self) -> Result<(), EngineError> {
         self.seal()

@@ -4,7 +4,7 @@
 //! [delivered](delivery) as sorted files, so that a row is written once, and not to a memtable and then to each level.
 //! Then their cursors move. Until then a crash, or the loss of a shard, costs only the work.
 //!
-//! A backfill gathers its next pages during a delivery, since other workers share those and would wait too. They go on from that
+//! The next pages are gathered during a delivery, unless the disk is nearly full. They go on from that
 //! delivery's cursors, so they are delivered only after it, and are lost if it fails.
 //!
 //! # Why the rows are current
@@ -35,6 +35,8 @@ use crate::writer::Writer;
 
 /// The most work that a crash can undo.
 const MAX_GATHERING: Duration = Duration::from_secs(300);
+/// A copy's rows come in order, so it gains nothing by gathering more than this.
+const MAX_COPIED_BYTES: u64 = 512 << 20;
 /// How long a shard that has been copied waits for the others' rows.
 const MAX_WAIT_OF_SHARD: Duration = Duration::from_secs(5);
 /// What is gathered takes its room on the disk twice, and may have this part of what is free. All inflows together may have the next.
@@ -224,6 +226,13 @@ impl Inflow {
             return false;
         };
         let limits = replica.engine.bulk_limits();
+        let most_bytes = match self.purpose {
+            Purpose::Copy => limits.gathered_bytes.min(MAX_COPIED_BYTES),
+            Purpose::Backfill(_) | Purpose::Division(_) => limits.gathered_bytes,
+        };
+        // Otherwise all the replicas of a shard would deliver in the same second.
+        let longest =
+            || MAX_GATHERING - MAX_GATHERING * (replica.host.random() % 100) as u32 / 1000;
         let gathered = self.gathered.get_or_insert_with(|| Gathered {
             rows: writer.sorter(),
             cursors: Cursors::new(),
@@ -234,11 +243,12 @@ impl Inflow {
                 hashes: HashSet::default(),
                 most: limits.memory_bytes.clamp(1 << 20, 64 << 20) / HASH_BYTES / 2,
             },
-            most_bytes: limits.gathered_bytes.min(room / DISK_SHARE) >> self.losses,
+            most_bytes: most_bytes.min(room / DISK_SHARE) >> self.losses,
             most_bytes_of_all: room / DISK_SHARE_OF_ALL,
             next_report: Instant::now(),
-            due: Instant::now() + MAX_GATHERING / (1 << self.losses.min(16)),
+            due: Instant::now() + longest() / (1 << self.losses.min(16)),
         });
+        gathered.rows.lent_bytes = writer.withheld().bytes();
         if !gathered.overtaken.cover(&writer, page.at) {
             return false;
         }
@@ -338,9 +348,7 @@ impl Inflow {
         if self.gathered.as_ref().is_some_and(|it| it.is_full() || Instant::now() >= it.due) {
             self.begin_delivery().await;
             // On a disk that is nearly full, the next pages would take the room that this delivery needs.
-            if !matches!(self.purpose, Purpose::Backfill(_))
-                || !self.backfills.replica().has_ample_room().await
-            {
+            if !self.backfills.replica().has_ample_room().await {
                 self.await_delivery().await;
             }
         }

@@ -155,7 +155,7 @@ impl Depot {
 
     /// Takes an inspection to its end, unless it is voided on the way.
     async fn pass(&self, inspection: Inspection) -> Result<Option<Inspection>, EngineError> {
-        let effort = self.pace.effort(inspection.bytes(), false);
+        let effort = self.pace.effort(inspection.bytes());
         let shares =
             join_all(inspection.split(effort).into_iter().map(|it| self.pass_over_share(it))).await;
         let shares: Result<Option<Vec<_>>, _> = shares.into_iter().collect();

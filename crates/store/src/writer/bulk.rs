@@ -22,9 +22,16 @@ impl Writer {
             || !self.inheritance.is_empty()
     }
 
-    /// Takes note that the stream is about to write `key`.
+    /// Takes note that the stream is about to write `key` to the disk.
     #[inline]
     pub(super) fn note_written(&mut self, index: IndexId, shard: ShardId, key: &[u8]) {
+        self.withheld.pass(key);
+        self.note_changed(index, shard, key);
+    }
+
+    /// Takes note that the stream has changed `key`, even if that is [withheld](super::withheld).
+    #[inline]
+    pub(super) fn note_changed(&mut self, index: IndexId, shard: ShardId, key: &[u8]) {
         let is_awaited = || {
             self.condition == Condition::Damaged
                 || self.intake.debts().lacks(index, shard)
@@ -100,6 +107,7 @@ impl Writer {
         let mut has_ended = false;
         match purpose {
             Purpose::Backfill(passes) => {
+                self.release_up_to(purpose, cursors);
                 for &pass in passes.iter() {
                     has_ended |= self.intake.settle(pass, cursors, self.position);
                 }
@@ -124,8 +132,9 @@ impl Writer {
     pub(super) fn settle_copy(
         &mut self,
         shard: ShardId,
-        Cursor { resume, lacking, .. }: &Cursor,
+        cursor @ Cursor { resume, lacking, .. }: &Cursor,
     ) -> bool {
+        self.release_up_to(&Purpose::Copy, &[(shard, cursor.clone())].into());
         let count = self.state.placement.shard_count();
         for layout in lacking.iter().filter_map(|&index| self.schema.stored(index)) {
             self.intake.owe(layout, [shard].into(), count, self.position);

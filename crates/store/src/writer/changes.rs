@@ -201,6 +201,10 @@ impl Writer {
             if self.holdings.has(shard) {
                 entry.move_to(shard);
                 let Entry { key, value, .. } = entry;
+                if self.withheld.take(key, is_put.then_some(value)) {
+                    self.note_changed(index, shard, key);
+                    continue;
+                }
                 self.note_written(index, shard, key);
                 batch.push(if is_put { Write::Put(key, value) } else { Write::Delete(key) });
                 if let Some(parent) = self.inheritance.parent(index, shard)

@@ -12,6 +12,7 @@ mod rewrite;
 mod split;
 #[cfg(test)]
 mod tests;
+mod withheld;
 mod written;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,7 @@ use weir_cluster::{ClusterState, Command, Entry, Progress};
 use weir_net::Address;
 use weir_types::{IndexId, Position, ShardId};
 
+use self::withheld::Withheld;
 pub use self::written::WrittenKeys;
 use crate::Bucket;
 use crate::backfill::Intake;
@@ -67,6 +69,7 @@ pub struct Writer {
     checkpoints: BTreeSet<Position>,
     sorters: Sorters,
     written_keys: WrittenKeys,
+    withheld: Withheld,
     written: Option<Records>,
     /// Has what to save of how the indexes are used.
     pub forecast: Arc<Forecast>,
@@ -110,6 +113,7 @@ impl Writer {
             inspections: Inspections::default(),
             unreadable: None,
             written_keys: WrittenKeys::after(position),
+            withheld: Withheld::default(),
             written,
             forecast: Arc::default(),
             durable: position,
@@ -163,6 +167,11 @@ impl Writer {
     /// Applies the entry at the next position. `state` is the state after it.
     pub fn apply(&mut self, position: Position, entry: &Entry, state: &Arc<ClusterState>) {
         assert_eq!(position, self.position.next(), "the stream skipped or repeated an entry");
+        // A load's parcel may have any key.
+        if entry.commands.iter().any(|command| matches!(command, Command::Absorb(_))) {
+            self.withheld.stop();
+            while self.release_some() {}
+        }
         (self.position, self.time) = (position, entry.time);
         if !self.awaits_older_rows() {
             self.written_keys.forget(position);
@@ -200,7 +209,8 @@ impl Writer {
         let placement_changed = old.placement.version != state.placement.version;
         // A new replica is to be given what has been staged so far.
         let may_be_copied = placement_changed && state.loads().next().is_some();
-        let has_writes = !batch.is_empty() || parcel.is_some();
+        let may_have_withheld = self.withheld.bytes() > 0 && !entry.changes.is_empty();
+        let has_writes = !batch.is_empty() || parcel.is_some() || may_have_withheld;
         if !has_writes && !catalog_changed && !moved && !now_relied_on && !may_be_copied {
             return if placement_changed { self.publish() } else { self.history.extend(position) };
         }
@@ -231,6 +241,7 @@ impl Writer {
     /// Takes note of an error from the engine.
     pub fn suffer(&mut self, error: &EngineError, condition: Condition) {
         self.inspections.void_all();
+        self.withheld.stop();
         if condition > self.condition {
             tracing::error!(%error, ?condition, "this store is to be replaced");
             (self.condition, self.unsound_since) = (condition, self.position);
@@ -248,7 +259,7 @@ impl Writer {
 
     fn begin_empty(&mut self) {
         self.schema = Arc::new(Schema::of(&self.state));
-        (self.holdings, self.inheritance, self.written) = Default::default();
+        (self.holdings, self.inheritance, self.written, self.withheld) = Default::default();
         self.written_keys.begin_era(self.position);
         self.intake.debts().clone().indexes().for_each(|index| self.intake.drop_index(index));
         self.inspections.void_all();
@@ -305,10 +316,11 @@ impl Writer {
             }
         }
         let declared = schema.ids().iter().filter(|&&index| !self.schema.has(index));
-        for &index in declared.filter(|&&index| self.state.is_backfilling(index)) {
+        for index in Vec::from_iter(declared.copied().filter(|&it| self.state.is_backfilling(it))) {
             let layout = schema.stored(index).expect("the schema lists it");
             let shards = self.holdings.all().keys().copied().collect();
             self.intake.owe(layout, shards, self.state.placement.shard_count(), self.position);
+            self.withhold_index(index);
         }
         self.inspections.forget_ended(&self.state);
         self.schema = Arc::new(schema);
@@ -341,6 +353,7 @@ impl Writer {
         for &shard in &after {
             if !self.holdings.has(shard) {
                 self.holdings.set(shard, start.clone(), self.position);
+                self.schema.clone().ids().iter().for_each(|&index| self.withhold(index, shard));
             }
         }
         if before != after {
@@ -356,6 +369,7 @@ impl Writer {
 
     fn commit_with(&mut self, mut batch: Batch, parcel: Option<Box<dyn Parcel>>) -> bool {
         if self.condition != Condition::Stale {
+            self.withheld.follow_deletions(&batch);
             Records::update(
                 &mut self.written,
                 self.address.id(),
@@ -403,6 +417,7 @@ impl Writer {
             placement: self.state.placement.clone(),
             shards: self.serving().collect(),
         };
+        debug_assert!(!self.withheld.parts().any(|part| version.is_complete(part)));
         self.history.publish(self.position, version);
     }
 }

@@ -7,6 +7,7 @@ use weir_types::{Change, PackedRow, TableId, Type, Value};
 
 use super::*;
 use crate::engine::MemoryEngine;
+use crate::inflow::{Cursor, Purpose};
 use crate::salvage::{Disk, Salvage};
 use crate::{abandoned, chunks};
 
@@ -195,7 +196,7 @@ fn a_stale_store_is_kept_while_its_replacement_lacks_rows() {
         writer.finish_flush(flushed);
         writer.suffer(&EngineError::Failed("a write has failed".into()), Condition::Stale);
         assert!(writer.start_over_provisionally().unwrap());
-        let end = crate::inflow::Cursor { lacking: vec![loaded], ..Default::default() };
+        let end = Cursor { lacking: vec![loaded], ..Default::default() };
         writer.settle_copy(shard, &end);
         writer.confirm_if_whole().unwrap();
         assert!(writer.is_provisional());
@@ -206,4 +207,93 @@ fn a_stale_store_is_kept_while_its_replacement_lacks_rows() {
         writer.confirm_if_whole().unwrap();
         assert!(!writer.is_provisional());
     }
+}
+
+const NEW: IndexId = IndexId(DERIVED + 2);
+
+impl Writer {
+    /// Declares an index of `KEPT`, and gives the purpose of its inflow.
+    fn backfill(&mut self, unique: bool) -> Purpose {
+        let index = Index { unique, ready: false, ..Index::new(NEW, TableId(KEPT), vec![0]) };
+        let migration = Some(Migration { backfill: vec![NEW], ..Migration::default() });
+        self.obey(vec![Command::Declare { base: 0, edits: vec![index.into()], migration }]);
+        Purpose::Backfill([self.intake.subscribe().borrow()[&NEW]].into())
+    }
+
+    fn delete(&mut self, id: i64) {
+        let before = Some(PackedRow::pack(&[Value::Int(id)]));
+        let change = Change { table: TableId(KEPT), before, after: None };
+        self.take(Entry { changes: [change].into_iter().collect(), ..Entry::default() });
+    }
+
+    fn keys_on_disk(&self, index: IndexId) -> Vec<Vec<u8>> {
+        let (prefix, mut all) = (keys::index_prefix(index), Vec::new());
+        let mut note = |key: &[u8], _: &[u8]| {
+            all.push(key[prefix.len()..].to_vec());
+            std::ops::ControlFlow::Continue(())
+        };
+        self.engine.snapshot().scan(&prefix, &prefix, &mut note).unwrap();
+        all
+    }
+
+    fn settle_at(&mut self, purpose: &Purpose, resume: Option<Bytes>) {
+        let cursors = [(ShardId(0), Cursor { resume, ..Cursor::default() })].into();
+        assert!(self.settle(purpose, &cursors, Batch::default()));
+    }
+}
+
+#[test]
+fn a_backfill_finds_its_range_empty_and_ends_with_all_that_was_withheld() {
+    let fill_the_memory: fn(&mut Writer) = |writer| writer.insert(ROWS..2 * ROWS);
+    let write_a_parcel: fn(&mut Writer) = |writer| writer.insert(ROWS..100 * ROWS);
+    let damage: fn(&mut Writer) =
+        |writer| writer.suffer(&EngineError::Corrupt("a block".into()), Condition::Damaged);
+    for event in [|_: &mut Writer| (), fill_the_memory, write_a_parcel, damage] {
+        let engine = MemoryEngine::default();
+        engine.limit_pages(Some(ROWS));
+        let mut writer = Writer::with_tables_on(engine);
+        let purpose = writer.backfill(false);
+        writer.insert(0..10);
+        writer.delete(3);
+        assert!(writer.keys_on_disk(NEW).is_empty());
+        event(&mut writer);
+        assert!(writer.withheld.bytes() <= writer.engine.bulk_limits().memory_bytes / 2);
+        writer.delete(4);
+        writer.settle_at(&purpose, None);
+        assert!(writer.keys_on_disk(NEW) == writer.keys_on_disk(IndexId(KEPT + 1)));
+        assert_eq!(writer.withheld.bytes(), 0);
+    }
+}
+
+#[test]
+fn nothing_is_withheld_from_an_index_in_which_writers_look_for_duplicates() {
+    let mut writer = Writer::with_tables();
+    writer.backfill(true);
+    writer.insert(0..10);
+    assert_eq!(writer.keys_on_disk(NEW).len(), 10);
+}
+
+#[test]
+fn a_copy_has_rows_withheld_only_beyond_its_cursor() {
+    let (mut writer, index) = (Writer::with_tables(), IndexId(KEPT + 1));
+    writer.insert(0..10);
+    let all = writer.keys_on_disk(index);
+    writer.start_over().unwrap();
+    writer.insert(0..10);
+    assert!(writer.keys_on_disk(index).is_empty());
+    writer
+        .settle_at(&Purpose::Copy, Some([&keys::index_prefix(index), &all[5][..]].concat().into()));
+    [0, 9].into_iter().for_each(|id| writer.delete(id));
+    assert_eq!(writer.keys_on_disk(index), all[1..5]);
+    writer.settle_at(&Purpose::Copy, None);
+    assert_eq!(writer.keys_on_disk(index), all[1..9]);
+}
+
+#[test]
+fn withheld_rows_go_with_their_shard_when_it_splits() {
+    let mut writer = Writer::with_tables();
+    writer.backfill(false);
+    writer.insert(0..10);
+    writer.adjust(Adjustment::Split);
+    assert_eq!((writer.withheld.bytes(), writer.keys_on_disk(NEW).len()), (0, 0));
 }
