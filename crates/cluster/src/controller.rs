@@ -68,8 +68,8 @@ pub struct Controller {
     ailing: Ailing,
     /// Oldest first, and reaching just past [`STRAGGLING`].
     marks: VecDeque<Mark>,
-    /// The placement's version and the lost workers when the layout last needed no change.
-    settled: Option<(u64, BTreeSet<WorkerId>)>,
+    /// The placement's version, and the lost and the cramped workers, when the layout last needed no change.
+    settled: Option<(u64, BTreeSet<WorkerId>, BTreeSet<WorkerId>)>,
     /// It adjusts nothing before this.
     next_adjustment: Duration,
 }
@@ -165,7 +165,7 @@ impl Controller {
             adjustments = self.replica_progress(placement, &placement.hosts(&lost), now);
         }
         if adjustments.is_empty() {
-            adjustments = self.layout(placement, lost);
+            adjustments = self.layout(placement, lost, now);
         }
         if adjustments.is_empty() && self.should_split(state, now) {
             adjustments = vec![Adjustment::Split];
@@ -422,17 +422,22 @@ impl Controller {
             && reports.into_iter().all(is_ready)
     }
 
-    fn layout(&mut self, placement: &Placement, lost: BTreeSet<WorkerId>) -> Vec<Adjustment> {
+    fn layout(
+        &mut self,
+        placement: &Placement,
+        lost: BTreeSet<WorkerId>,
+        now: Duration,
+    ) -> Vec<Adjustment> {
         if !placement.is_placed() {
             let ready = placement.workers.values().filter(|m| m.up && !m.draining).count();
             let enough = ready >= placement.initial_workers as usize;
             return Vec::from_iter(enough.then(|| Adjustment::Place(Layout::initial(placement))));
         }
-        let inputs = (placement.version, lost);
+        let inputs = (placement.version, lost, self.reports.cramped(placement, now).collect());
         if self.settled.as_ref() == Some(&inputs) {
             return Vec::new();
         }
-        let moves = Layout::improve(placement, &inputs.1);
+        let moves = Layout::improve(placement, &inputs.1, &inputs.2);
         self.settled = moves.is_empty().then_some(inputs);
         moves.into_iter().map(|(shard, replicas)| Adjustment::Assign(shard, replicas)).collect()
     }

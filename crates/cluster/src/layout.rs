@@ -1,6 +1,6 @@
 //! Chooses the workers for each shard.
 //!
-//! In order of importance: no shard is sent to a full disk; a shard's replicas are in different zones; workers hold
+//! In order of importance: no shard is sent to a disk that is full or nearly so; a shard's replicas are in different zones; workers hold
 //! equally many replicas; and two workers share few shards, so that the load of one that fails, and the work of
 //! rebuilding it, fall on many. A move only ever adds a replica and marks another as leaving.
 //! Removal is the controller's business, since it needs proof of durability.
@@ -99,12 +99,14 @@ impl<'a> Layout<'a> {
         layout.shards
     }
 
-    /// The shards whose replicas should change, given the workers that have been given up on.
+    /// The shards whose replicas should change, given the workers that have been given up on, and those whose room is for writes.
     pub(crate) fn improve(
         placement: &'a Placement,
         lost: &BTreeSet<WorkerId>,
+        cramped: &BTreeSet<WorkerId>,
     ) -> Vec<(ShardId, Vec<Replica>)> {
         let mut layout = Self::new(placement, lost);
+        layout.hosts.iter_mut().for_each(|(worker, host)| host.is_full |= cramped.contains(worker));
         // The shards nearest to being lost get the first of the room.
         let mut order: Vec<usize> = (0..layout.shards.len()).collect();
         order.sort_by_cached_key(|&shard| layout.sources(shard));

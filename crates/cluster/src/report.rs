@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use weir_net::Address;
 use weir_types::{Position, ReaderId, ShardId};
 
-use crate::{Placement, Replica};
+use crate::{Placement, Replica, WorkerId};
 
 /// A worker that has not reported for this long is down.
 pub(crate) const SILENCE: Duration = Duration::from_millis(1500);
@@ -68,12 +68,20 @@ pub struct Room {
     pub for_deletes: u64,
     /// The same for workers that have one file system, and so the same room.
     pub disk: Option<u64>,
+    /// What is left is for writes, so it takes no shard over from another worker.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub is_cramped: bool,
 }
 
 impl Room {
     /// That of a worker which keeps nothing.
-    pub const UNLIMITED: Self =
-        Self { as_of: Position(u64::MAX), for_rows: u64::MAX, for_deletes: u64::MAX, disk: None };
+    pub const UNLIMITED: Self = Self {
+        as_of: Position(u64::MAX),
+        for_rows: u64::MAX,
+        for_deletes: u64::MAX,
+        disk: None,
+        is_cramped: false,
+    };
 
     /// Whether only the reserve is left, or the store is waiting for space.
     pub fn is_full(&self) -> bool {
@@ -232,6 +240,17 @@ impl Reports {
     pub(crate) fn recent(&self, address: &Address, now: Duration) -> Option<&Report> {
         let (report, heard) = self.latest.get(address)?;
         (now.saturating_sub(*heard) < SILENCE).then_some(report)
+    }
+
+    /// The members whose disks have room only for writes.
+    pub(crate) fn cramped(
+        &self,
+        placement: &Placement,
+        now: Duration,
+    ) -> impl Iterator<Item = WorkerId> {
+        let is_cramped =
+            move |address| self.recent(address, now).is_some_and(|it| it.room.is_cramped);
+        placement.workers.iter().filter(move |(_, it)| is_cramped(&it.address)).map(|(&id, _)| id)
     }
 
     /// The last word of each worker that is a member or has not fallen silent.

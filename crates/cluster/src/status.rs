@@ -264,6 +264,12 @@ impl Status {
         for (copies, shards) in by_copies.range(..wanted) {
             self.add_problem(format!("{shards} shards have {copies} of their {wanted} replicas"));
         }
+        if placement.shards().any(|(_, replicas)| replicas.iter().any(|it| it.leaving)) {
+            let cramped = reports.cramped(placement, now).map(|it| &placement.workers[&it]);
+            for Member { address, .. } in cramped.filter(|member| !member.disk_full) {
+                self.add_problem(format!("worker {address} has too little room for more shards"));
+            }
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::time::{Instant, sleep};
 use weir_cluster::Room;
+use weir_types::ShardId;
 
 use crate::engine::{EngineError, Space};
 use crate::repair;
@@ -77,6 +78,21 @@ impl Replica {
         self.promises.lock().ask(room, Instant::now())
     }
 
+    /// Likewise for a page of `shard`. If that is to replace another worker's replica, it leaves room for writes, and the
+    /// leader looks for another disk. One that was here before has fitted.
+    pub async fn has_room_to_copy(&self, shard: ShardId) -> bool {
+        let space = self.space().await;
+        let placement = self.stream.head().state.placement.clone();
+        let is_new = placement.replicas(shard).iter().any(|it| it.leaving);
+        !(is_new && self.is_cramped(space))
+            && self.promises.lock().ask(space.for_rows, Instant::now())
+    }
+
+    /// A leader of an earlier release looks for another disk only once this one is full.
+    fn is_cramped(&self, space: Space) -> bool {
+        space.for_shards == 0 && self.stream.head().state.format >= weir_format::Version(5)
+    }
+
     /// If a backfill's `error` is for want of room, the disk is reported as full for a while. That is what ends an
     /// index that cannot fit.
     pub fn note_failed_backfill(&self, error: &EngineError) {
@@ -89,10 +105,11 @@ impl Replica {
     pub fn report_space(
         &self,
         as_of: weir_types::Position,
-        Space { for_rows, for_deletes, disk }: Space,
+        space @ Space { for_rows, for_deletes, disk, .. }: Space,
     ) {
         let for_rows = self.promises.lock().promise(for_rows, Instant::now());
-        self.stream.report_room(Room { as_of, for_rows, for_deletes, disk });
+        let is_cramped = self.is_cramped(space);
+        self.stream.report_room(Room { as_of, for_rows, for_deletes, disk, is_cramped });
     }
 
     /// A task of its own, since on a full disk the writer and the flushes stand still.

@@ -36,7 +36,12 @@ pub fn stand_by(
     .progress();
     let stream = Stream::start(host, endpoint, config, store.recovered());
     stream.halt();
-    stream.report_room(Room { as_of: progress.applied, for_rows: 0, for_deletes: 0, disk: None });
+    stream.report_room(Room {
+        as_of: progress.applied,
+        for_rows: 0,
+        for_deletes: 0,
+        ..Room::UNLIMITED
+    });
     stream.report(progress);
     tokio::spawn(async move { stream.withdraw().await });
     Ok(())

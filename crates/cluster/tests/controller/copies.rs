@@ -186,3 +186,21 @@ fn the_shards_of_a_dead_worker_go_to_disks_with_room() {
         assert_eq!(rig.status().problems, ["worker w4 has a full disk"]);
     }
 }
+
+#[test]
+fn the_shards_of_a_dead_worker_leave_a_disk_its_room_for_writes() {
+    for workers in [6, 4] {
+        let mut rig = impatient(workers);
+        rig.worker(3).silent = true;
+        while rig.copies_made == 0 {
+            rig.run_ms(100);
+        }
+        rig.worker(2).is_cramped = true;
+        rig.run_ms(30_000);
+        let weir_cluster::Status { healthy, problems, .. } = rig.status();
+        let is_named = problems.contains(&"worker w2 has too little room for more shards".into());
+        assert_eq!((healthy, is_named), (workers == 6, workers == 4), "{problems:?}");
+        rig.worker(2).is_cramped = false;
+        rig.settle();
+    }
+}

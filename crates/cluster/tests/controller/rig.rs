@@ -23,6 +23,8 @@ pub struct Worker {
     pub has_sessions: bool,
     /// Its disk has no room, so no copy to it ends.
     pub is_full: bool,
+    /// Nor does any if it has room only for writes.
+    pub is_cramped: bool,
     /// It has less memory than the others.
     pub is_small: bool,
     /// It reports, but applies nothing.
@@ -173,6 +175,7 @@ impl Rig {
                     drained: worker.drained,
                     room: Room {
                         for_rows: if worker.is_full { 0 } else { u64::MAX },
+                        is_cramped: worker.is_cramped,
                         ..Room::UNLIMITED
                     },
                     capacity_bytes: if worker.is_small { 20 << 20 } else { 64 << 20 },
@@ -262,9 +265,9 @@ impl Worker {
             .into_iter()
             .flat_map(|me| placement.shards_of(me));
         let left = |shard| {
-            self.copies
-                .get(&shard)
-                .map_or(COPY_TICKS, |left| left.saturating_sub((!self.is_full).into()))
+            self.copies.get(&shard).map_or(COPY_TICKS, |left| {
+                left.saturating_sub((!self.is_full && !self.is_cramped).into())
+            })
         };
         self.copies = assigned.map(|shard| (shard, left(shard))).collect();
         let progress = &mut self.progress;

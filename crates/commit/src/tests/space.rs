@@ -26,8 +26,12 @@ impl Log {
     /// Each worker has applied everything, and has so many MiB for rows, and one more for deletions.
     fn report(&mut self, mib: [u64; 3]) {
         let as_of = self.history.last();
-        let room =
-            |mib| Room { as_of, for_rows: mib * MIB, for_deletes: (mib + 1) * MIB, disk: None };
+        let room = |mib| Room {
+            as_of,
+            for_rows: mib * MIB,
+            for_deletes: (mib + 1) * MIB,
+            ..Room::UNLIMITED
+        };
         self.checker.observe(Arc::new((0..).map(WorkerId).zip(mib.map(room)).collect()));
     }
 

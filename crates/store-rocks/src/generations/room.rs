@@ -50,11 +50,12 @@ impl Generations {
     }
 
     pub fn space(&self) -> Space {
-        let (for_rows, for_deletes) = self.usage().map_or((u64::MAX, u64::MAX), |usage| {
+        let [for_rows, for_shards, for_deletes] = self.usage().map_or([u64::MAX; 3], |usage| {
             let left_after = |bytes| usage.spare.saturating_sub(bytes);
-            (left_after(usage.reserve), left_after(LAST_RESERVE) / 2)
+            [left_after(usage.reserve), left_after(2 * usage.reserve), left_after(LAST_RESERVE) / 2]
         });
-        Space { for_rows: if self.is_full() { 0 } else { for_rows }, for_deletes, disk: self.disk }
+        let for_rows = if self.is_full() { 0 } else { for_rows };
+        Space { for_rows, for_shards: for_shards.min(for_rows), for_deletes, disk: self.disk }
     }
 
     /// A step of a compaction can take half of the reserve.

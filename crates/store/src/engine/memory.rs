@@ -43,6 +43,8 @@ pub enum Room {
     Little,
     /// More rows, but no second copy of those that it has.
     Tight,
+    /// Likewise, and no more shards either.
+    Cramped,
     /// Only what its reserve is for.
     Reserve,
     /// Nothing, until the store is replaced. There would then be so many bytes.
@@ -197,12 +199,12 @@ impl Engine for MemoryEngine {
     }
 
     fn space(&self) -> Space {
-        let for_rows = if matches!(self.0.lock().room, Room::Reserve | Room::UsedUp(_)) {
-            0
-        } else {
-            u64::MAX
+        let (for_rows, for_shards) = match self.0.lock().room {
+            Room::Reserve | Room::UsedUp(_) => (0, 0),
+            Room::Cramped => (u64::MAX, 0),
+            Room::Ample | Room::Little | Room::Tight => (u64::MAX, u64::MAX),
         };
-        Space { for_rows, for_deletes: u64::MAX, disk: None }
+        Space { for_rows, for_shards, for_deletes: u64::MAX, disk: None }
     }
 
     fn room_if_emptied(&self) -> Option<u64> {
@@ -215,7 +217,7 @@ impl Engine for MemoryEngine {
         match room {
             Room::Ample => true,
             Room::Little => rows() <= written.len() / 4,
-            Room::Tight => prefixes.is_empty(),
+            Room::Tight | Room::Cramped => prefixes.is_empty(),
             Room::Reserve | Room::UsedUp(_) => false,
         }
     }

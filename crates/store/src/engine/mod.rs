@@ -54,6 +54,8 @@ impl From<io::Error> for EngineError {
 pub struct Space {
     /// Without touching its reserve. There are none while a write is waiting for space.
     pub for_rows: u64,
+    /// Leaving as much again as the reserve, for writes.
+    pub for_shards: u64,
     /// Leaving only what a compaction needs, to give back the room of what has been deleted.
     pub for_deletes: u64,
     /// Tells its file system from that of any other machine, or on this one, if that is possible.

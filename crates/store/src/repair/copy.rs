@@ -100,7 +100,7 @@ async fn copy(
     let (mut failures, mut taken) = (0, None);
     for peer in peers.iter().cycle() {
         while failures < 2 * peers.len() {
-            if !replica.has_spare_room().await {
+            if !replica.has_room_to_copy(shard).await {
                 return;
             }
             let Some((bucket, since, at, from)) = next_page(replica, inflow, shard).await else {

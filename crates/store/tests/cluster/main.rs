@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use weir_cluster::{Command, FANOUT, Setting};
 use weir_expr::SortKey;
 use weir_plan::{Lookup, Reduce, Selection, Target};
+use weir_store::engine::Room;
 use weir_store::{MemoryEngine, Priority};
 use weir_types::{IndexId, Key, ShardId, SqlState, Value};
 
@@ -231,6 +232,28 @@ fn shards_move_to_a_new_worker_and_off_a_drained_one() {
     world.audit();
     assert_eq!(rows_on(&world.machines[1].disk.borrow()), 0);
     assert_eq!(world.machines[0].reads_failed.get(), 0);
+}
+
+#[test]
+fn a_copy_of_a_dead_workers_shard_stops_when_only_the_room_for_writes_is_left() {
+    let mut world = World::with_small_table(4, 5);
+    world.model.borrow_mut().pause = true;
+    world.crash(3);
+    world.machines[1].thread_delay_ms.store(300, Relaxed);
+    let copying = |world: &mut World| {
+        let workers = world.status().unwrap().workers;
+        workers.into_iter().find(|it| it.address == address(1)).unwrap().copying
+    };
+    world.until("a copy begins", |world| copying(world) > 0);
+    world.machines[1].disk.borrow().set_room(Room::Cramped);
+    world.machines[1].thread_delay_ms.store(0, Relaxed);
+    let shards = copying(&mut world);
+    world.run_for(10 * SECOND);
+    assert_eq!(copying(&mut world), shards);
+    let problem = format!("worker {} has too little room for more shards", address(1));
+    assert!(world.status().unwrap().problems.contains(&problem));
+    world.machines[1].disk.borrow().set_room(Room::Ample);
+    world.until("it is healthy", |world| world.status().is_some_and(|it| it.healthy));
 }
 
 #[test]
