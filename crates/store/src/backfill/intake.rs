@@ -11,6 +11,9 @@ use weir_types::{IndexId, Position, ShardId};
 use crate::inflow;
 use crate::layout::Layout;
 
+/// A row that has been read and has yet to be packed counts this much less than one that is stored.
+const PACKING_WEIGHT: f64 = 1.0 / 3.0;
+
 /// The indexes that lack rows here. It is durable with the rows.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Debts(BTreeMap<IndexId, Debt>);
@@ -73,6 +76,8 @@ struct Open {
     since: Position,
     /// How far it has come with the pages that have yet to be stored.
     expected: Option<Course>,
+    /// The part of those that has been packed.
+    packed: f64,
 }
 
 pub struct Intake {
@@ -84,6 +89,10 @@ pub struct Intake {
 }
 
 impl Course {
+    fn rows(&self) -> u64 {
+        self.finished_rows + self.sources.values().map(|(_, rows)| rows).sum::<u64>()
+    }
+
     fn advance(&mut self, cursors: &inflow::Cursors) {
         for (source, cursor) in cursors {
             let Some((_, before)) = self.sources.remove(source) else { continue };
@@ -199,6 +208,13 @@ impl Intake {
     pub fn expect(&mut self, pass: Pass, cursors: &inflow::Cursors) {
         if let Some(open) = self.open.get_mut(&pass.index).filter(|open| open.pass == pass) {
             open.expected.insert(self.cursors.0[&pass.index].clone()).advance(cursors);
+            open.packed = 0.0;
+        }
+    }
+
+    pub fn note_packed(&mut self, pass: Pass, part: f64) {
+        if let Some(open) = self.open.get_mut(&pass.index).filter(|open| open.pass == pass) {
+            open.packed = part.min(1.0);
         }
     }
 
@@ -214,9 +230,11 @@ impl Intake {
 
     /// About how many rows of the whole table a pass has covered, and how many there are.
     pub fn rows_covered(&self, index: IndexId) -> Option<(u64, Option<u64>)> {
-        let course = self.open.get(&index)?.expected.as_ref().or(self.cursors.0.get(&index));
-        let Course { sources, finished_sources, finished_rows } = course?;
-        let rows = finished_rows + sources.values().map(|(_, rows)| rows).sum::<u64>();
+        let (open, stored) = (self.open.get(&index)?, self.cursors.0.get(&index)?);
+        let course @ Course { sources, finished_sources, finished_rows } =
+            open.expected.as_ref().unwrap_or(stored);
+        let unpacked = course.rows().saturating_sub(stored.rows()) as f64 * (1.0 - open.packed);
+        let rows = course.rows() - (unpacked * PACKING_WEIGHT) as u64;
         let all = u64::from(self.debts.0[&index].shard_count);
         let own = finished_sources + sources.len() as u64;
         Some((rows * all / own, (finished_rows * all).checked_div(*finished_sources)))
@@ -243,7 +261,7 @@ impl Intake {
     fn watch(&mut self, index: IndexId, since: Position) {
         self.passes_begun += 1;
         let pass = Pass { index, number: self.passes_begun };
-        self.open.insert(index, Open { pass, since, expected: None });
+        self.open.insert(index, Open { pass, since, expected: None, packed: 0.0 });
         self.passes.send_modify(|passes| _ = passes.insert(index, pass));
     }
 

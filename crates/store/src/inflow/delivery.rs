@@ -241,7 +241,12 @@ impl Packing {
             if !patience.is_zero() && packed + LAST_BYTES >= *bytes {
                 self.parcel.clear_way();
             }
-            self.follow(&*replica.writer.lock().await)?;
+            let mut writer = replica.writer.lock().await;
+            if let Purpose::Backfill(passes) = purpose {
+                writer.note_packed(passes, packed as f64 / *bytes as f64);
+            }
+            self.follow(&writer)?;
+            drop(writer);
             if replica.is_short_of_room().await {
                 return Err(None);
             }

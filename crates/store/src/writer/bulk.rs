@@ -92,6 +92,11 @@ impl Writer {
         passes.iter().for_each(|&pass| self.intake.expect(pass, cursors));
     }
 
+    /// Takes note of the `part` of those that has been packed.
+    pub fn note_packed(&mut self, passes: &[Pass], part: f64) {
+        passes.iter().for_each(|&pass| self.intake.note_packed(pass, part));
+    }
+
     /// Writes some rows of an inflow, and tells whether the disk took them.
     pub fn store(&mut self, batch: Batch) -> bool {
         self.commit(batch)

@@ -297,3 +297,14 @@ fn withheld_rows_go_with_their_shard_when_it_splits() {
     writer.adjust(Adjustment::Split);
     assert_eq!((writer.withheld.bytes(), writer.keys_on_disk(NEW).len()), (0, 0));
 }
+
+#[test]
+fn the_progress_of_a_backfill_counts_its_packing() {
+    let mut writer = Writer::with_tables();
+    let Purpose::Backfill(passes) = writer.backfill(false) else { unreachable!() };
+    writer.expect(&passes, &[(ShardId(0), Cursor { scanned: 600, ..Cursor::default() })].into());
+    for (packed, rows) in [(0.0, 400), (0.5, 500), (1.0, 600)] {
+        writer.note_packed(&passes, packed);
+        assert_eq!(writer.intake.rows_covered(NEW), Some((rows, Some(600))));
+    }
+}
