@@ -21,8 +21,9 @@ const BINARY: &str = "weir";
 const JSON_MODULE: &str = "../upstream/src/catalog";
 const JSON_CRATE: &str = "../upstream";
 
-/// This was never serialized. Version 2 recorded it because the log has a struct of that name.
-const NAMESAKE: &str = "type Drawn = BTreeMap<UpstreamSequence, Vec<(i64, bool)>>;";
+/// These were never serialized. They were recorded because a struct has the same name.
+const NAMESAKES: [&str; 2] =
+    ["type Drawn = BTreeMap<UpstreamSequence, Vec<(i64, bool)>>;", "type Window = [f32; BUCKETS];"];
 
 /// Requests that nobody sends or serves any more. An older node that sends one is refused, and does without.
 const RETIRED: [&str; 5] = ["HasReached", "Leap", "Recall", "Recalled", "ShareTail"];
@@ -72,7 +73,9 @@ fn the_types_are_those_that_were_recorded_for_each_version() {
             BTreeSet::from_iter(fs::read_to_string(&path).expect(&path).lines().map(respelled));
         let json_types = describe(&json_sources, version);
         let is_lost = |line: &&String| {
-            *line != NAMESAKE && !is_retired(line) && !json::is_kept(line, &json_types)
+            !NAMESAKES.contains(&line.as_str())
+                && !is_retired(line)
+                && !json::is_kept(line, &json_types)
         };
         let lost = Vec::from_iter(recorded.difference(&found).filter(is_lost));
         let added = Vec::from_iter(found.difference(&recorded).filter(|_| is_newest));
