@@ -28,6 +28,7 @@ mod report;
 mod retention;
 mod roll;
 mod roster;
+mod spread;
 mod state;
 mod status;
 mod subscription;

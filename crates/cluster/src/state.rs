@@ -86,6 +86,9 @@ pub struct ClusterState {
     /// The workers of which half must hear of a change of the schema. It changes only with the placement's version.
     #[serde(default, with = "weir_format::Since::<4>")]
     pub news_quorum: Option<Arc<NewsQuorum>>,
+    /// The storage of each index that [spreads its NULLs](Self::spreads_nulls).
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub spread_indexes: Arc<BTreeSet<IndexId>>,
 }
 
 /// Settings of the whole cluster.
@@ -507,7 +510,7 @@ impl ClusterState {
             _ => None,
         });
         let removed = Vec::from_iter(removed);
-        Arc::make_mut(&mut self.catalog).apply(edits);
+        self.edit_catalog(edits);
         for id in removed.into_iter().filter(|&id| self.catalog.sequence(id).is_none()) {
             let dropped = Arc::make_mut(&mut self.dropped_sequences);
             dropped.push_front(id);

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use weir_cluster::{ClusterState, CommitRequest, Placement, Replica, Room, WorkerId};
 use weir_plan::Catalog;
-use weir_types::{Change, Error, PackedRow, Position, SqlState};
+use weir_types::{Change, Digest, Error, Key, PackedRow, Position, SqlState};
 
 use crate::verdict::Refusal;
 
@@ -192,7 +192,7 @@ fn rough_size(change: &Change, catalog: &Catalog) -> u64 {
 /// What `changes` take on each worker, before compression. A deleted row leaves its keys, as tombstones.
 fn needs<'a>(
     changes: impl Iterator<Item = &'a Change>,
-    ClusterState { catalog, placement, .. }: &ClusterState,
+    state @ ClusterState { catalog, placement, .. }: &ClusterState,
 ) -> BTreeMap<WorkerId, u64> {
     let mut of_shards = BTreeMap::<_, u64>::new();
     for change in changes {
@@ -203,9 +203,12 @@ fn needs<'a>(
             let primary = key_of(&catalog.primary_key(table).columns);
             for index in catalog.indexes_of(table.id) {
                 let own = (index.id != table.primary).then(|| key_of(&index.columns));
-                let shard = own.as_ref().unwrap_or(&primary).shard(placement.shard_count());
-                let columns = own.iter().chain([&primary]).flat_map(|key| key.columns());
-                let key: usize = columns.map(|column| column.len().min(MAX_KEY_BYTES)).sum();
+                let columns = || own.iter().chain([&primary]).flat_map(|key| key.columns());
+                let is_spread =
+                    own.as_ref().is_some_and(Key::starts_with_null) && state.spreads_nulls(index);
+                let chooser = columns().nth(is_spread.into()).unwrap_or_default();
+                let shard = Digest::of(chooser).shard(placement.shard_count());
+                let key: usize = columns().map(|column| column.len().min(MAX_KEY_BYTES)).sum();
                 *of_shards.entry(shard).or_default() += (KEY_OVERHEAD_BYTES + key + stored) as u64;
             }
         }

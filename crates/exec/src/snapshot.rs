@@ -34,8 +34,8 @@ pub trait Snapshot: Send + Sync {
     /// The first rows of each range.
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>>;
 
-    /// For each lookup, the answer for one bounded stretch of its rows in the index's order: the
-    /// first, or the one that begins where an earlier page said.
+    /// For each lookup, the answer for one bounded stretch of its rows: the first, or the one that begins where an
+    /// earlier page said. Rows that share any leading columns of the index come together, but not always in its order.
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>>;
 
     /// What computes its materializations, if it has any.

@@ -234,7 +234,8 @@ impl Snapshot for Background {
         let shown =
             Vec::from_iter(lookups.iter().filter(|(lookup, _)| !self.is_hidden(lookup)).cloned());
         self.migrations.bulk().rest(Work::Lookup).await;
-        let read = parts.shards.pages(self.step.position, shown, Priority::Backfill);
+        let at = (self.step.position, &*self.step.state);
+        let read = parts.shards.pages(at, shown, Priority::Backfill);
         let mut pages = read.await?.into_iter();
         let page = |(lookup, _): &(Lookup, _)| {
             let page = if self.is_hidden(lookup) { None } else { pages.next() }.unwrap_or_default();

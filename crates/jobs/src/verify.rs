@@ -99,7 +99,8 @@ impl Migrations {
             let mut next = Some(None);
             while let Some(resume) = next {
                 self.bulk().rest(weir_net::Work::Lookup).await;
-                let read = shards.page(step.position, lookup.clone(), resume, Priority::Backfill);
+                let at = (step.position, &*step.state);
+                let read = shards.page(at, lookup.clone(), resume, Priority::Backfill);
                 let page = match shards.keep_during(step.position, read).await {
                     Err(error) if !passes(&error) => return Ok(None),
                     page => page?,

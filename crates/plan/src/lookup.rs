@@ -29,28 +29,31 @@ pub struct Lookup {
 pub enum Target {
     /// Those with these values in one or more leading columns. NULL matches NULL.
     Key(Key),
-    /// All that a shard holds.
+    /// Those whose first column [belongs](Key::shard) to this shard.
     Shard(ShardId),
     /// The first of a range that this shard holds, which come back packed. No selection applies.
     Range(ShardId, Box<Range>),
+    /// Those with this key, which starts with NULL, that a shard holds. Only the store asks for it, of an index that
+    /// spreads its NULLs.
+    Within(ShardId, Key),
 }
 
 impl Target {
     /// The values of the leading columns that the rows share, if there are any.
     pub fn key(&self) -> Option<&Key> {
         let key = match self {
-            Target::Key(key) => key,
+            Target::Key(key) | Target::Within(_, key) => key,
             Target::Range(_, range) => &range.key,
             Target::Shard(_) => return None,
         };
         (!key.is_empty()).then_some(key)
     }
 
-    /// The one shard, of `count`, that holds the rows.
+    /// The shard, of `count`, that the rows belong to.
     pub fn shard(&self, count: u16) -> ShardId {
         match self {
             Target::Key(key) => key.shard(count),
-            Target::Shard(shard) | Target::Range(shard, _) => *shard,
+            Target::Shard(shard) | Target::Range(shard, _) | Target::Within(shard, _) => *shard,
         }
     }
 }

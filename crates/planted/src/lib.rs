@@ -149,6 +149,20 @@ pub enum Bug {
     InheritBothHalves,
     /// The stream stops writing to a shard that has split, although its halves are still read from there.
     NeglectParentBucket,
+    /// A split gives a spread index's NULLs to the half that NULL belongs to.
+    DivideNullsByFirstColumn,
+    /// Only a replica of the shard that NULL belongs to applies the changes to those.
+    WriteNullsToOneShard,
+    /// The segment of that shard answers for them all.
+    TrustSegmentWithNull,
+    /// Only that shard records that a row with such a NULL could not be computed.
+    KeepFailuresWithNull,
+    /// A scan of every shard misses them.
+    ScanNoSpreadNulls,
+    /// Or it gets them both where they are stored and where they belong.
+    ScanSpreadNullsTwice,
+    /// A read of them takes only the first page from each shard.
+    CutPartOfNullsShort,
     /// The answer of a home that is behind is taken to be of its gateway's position.
     TakeAnyAnswerOfHome,
     /// The cells of a dropped index can still be read, though they are no longer patched.

@@ -14,7 +14,7 @@ use weir_cluster::{ClusterState, MigrationId};
 use weir_log::Stream;
 use weir_net::{Endpoint, Host};
 use weir_plan::{Lookup, Prefix, Range, RowOrder, Selection, Target};
-use weir_types::{Error, Packer, Position, Result, ShardId};
+use weir_types::{Error, Key, Packer, Position, Result, ShardId};
 
 use crate::fetch::Fetch;
 use crate::keeping::OldPositions;
@@ -24,7 +24,8 @@ use crate::ordered::{merge, ties_after};
 use crate::routing::Routing;
 use crate::segments::is_use;
 use crate::server::Server;
-use crate::{Backfills, Page, Priority, Residency, Segments, Shipment};
+use crate::spread::is_in_one_shard;
+use crate::{Backfills, Page, Priority, Residency, Segments, Shipment, spread};
 
 /// A call takes so much from segments. The rest of its pages are gathered on a lease.
 const MAX_RESIDENT_BYTES: usize = 256 << 10;
@@ -161,14 +162,18 @@ impl Shards {
                 pages.into_iter().map(|page| page.prefix.unwrap_or_default()),
             ))
         };
-        let keyed = ranges.iter().filter(|range| !range.key.is_empty());
-        let keyed = keyed.map(|range| question(range.key.shard(count), range.clone()));
+        let shard_of = |range: &Range| spread::shard_of(range.index, &range.key, state);
+        let keyed = ranges.iter().filter_map(|it| Some(question(shard_of(it)?, it.clone())));
         let (mut keyed, mut all) = (prefixes(keyed.collect()).await?.into_iter(), Vec::new());
         for range in ranges {
-            if !range.key.is_empty() {
+            if is_in_one_shard(range, state) {
                 all.extend(keyed.next());
                 continue;
             }
+            // A spread NULL is a part of the whole index, of which each shard has some.
+            let bounds = (!range.key.is_empty()).then(|| Box::new(range.span()));
+            let range =
+                &Range { key: Key::EMPTY, bounds: bounds.or(range.bounds.clone()), ..*range };
             // Rows are dealt to shards by a hash, so a few from each are nearly always enough.
             self.0.old_positions.keep(at);
             let order =
@@ -197,9 +202,11 @@ impl Shards {
                 if is_enough(&merged) || rows >= range.rows.min(MAX_ROWS_PER_SHARD) {
                     break merged;
                 }
-                // But all the rows that tie in the first column are in one shard.
-                if let Some(ties) = ties_after(&merged, range, &order) {
-                    let ties = prefixes(vec![question(ties.key.shard(count), ties)]).await?;
+                // But all the rows that tie in the first column may be in one shard.
+                if let Some(ties) = ties_after(&merged, range, &order)
+                    && let Some(shard) = shard_of(&ties)
+                {
+                    let ties = prefixes(vec![question(shard, ties)]).await?;
                     let mut packer = Packer::default();
                     merged.rows.iter().chain(ties[0].rows.iter()).for_each(|row| packer.push(row));
                     break Prefix { rows: packer.finish(), is_complete: false };
@@ -214,7 +221,7 @@ impl Shards {
     /// readable for as long as its pages keep being asked for.
     pub async fn page(
         &self,
-        at: Position,
+        at: (Position, &ClusterState),
         lookup: Lookup,
         resume: Option<Bytes>,
         priority: Priority,
@@ -245,11 +252,14 @@ impl Shards {
     /// Like [`page`](Self::page), for several lookups in one batch.
     pub async fn pages(
         &self,
-        at: Position,
+        (at, state): (Position, &ClusterState),
         lookups: Vec<(Lookup, Option<Bytes>)>,
         priority: Priority,
     ) -> Result<Vec<Page>> {
         self.0.old_positions.keep(at);
+        if lookups.iter().any(|(lookup, _)| spread::meets_nulls(lookup, state)) {
+            return Box::pin(self.0.pages_with_nulls((at, state), lookups, priority)).await;
+        }
         self.0.fetch(at, lookups, priority).await
     }
 }
@@ -273,7 +283,7 @@ impl Shared {
         }
     }
 
-    async fn fetch(
+    pub async fn fetch(
         self: &Arc<Self>,
         at: Position,
         questions: Vec<Question>,

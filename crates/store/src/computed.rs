@@ -6,7 +6,7 @@
 //!
 //! - An expression that *raises* an error about its values has none, so a read that gives a value for its column does not want the row.
 //! - One that is *too costly* to hold up the stream for, or that Weir refuses, has an unknown value, so any such read may.
-//!   If it is the index's first column, every shard records the failure.
+//!   If it is the index's first column, every shard records the failure. So it does for any that follows a [spread](crate::spread) NULL.
 //!
 //! All this depends on the row alone, so the entry that a change takes away is the one that an earlier change added. But
 //! another release may count fuel otherwise. So of a row that is anywhere near the limit, either entry is taken away.
@@ -15,6 +15,7 @@ use std::ops::ControlFlow;
 
 use weir_expr::{Context, Expr};
 use weir_plan::{Index, RowOrder, StoredJoin, Table};
+use weir_planted::Bug;
 use weir_types::{Error, IndexId, Key, PackedRow, SqlState, Value, fuel};
 
 use crate::Bucket;
@@ -163,11 +164,12 @@ impl Failure {
         Failure { known: Key::EMPTY, cause: Cause::TooCostly, primary: Key::EMPTY }
     }
 
-    pub fn shards(&self, count: u16) -> std::ops::Range<u16> {
-        let shard = match (self.known.is_empty(), self.cause) {
-            (true, Cause::TooCostly) => return 0..count,
-            (true, Cause::Raised) => self.primary.shard(count),
-            (false, _) => self.known.shard(count),
+    pub fn shards(&self, count: u16, spreads_nulls: bool) -> std::ops::Range<u16> {
+        let spreads_nulls = spreads_nulls && !Bug::KeepFailuresWithNull.is_planted();
+        let shard = match (Key::shard_digest(self.known.as_bytes(), spreads_nulls), self.cause) {
+            (Some(digest), _) => digest.shard(count),
+            (None, Cause::Raised) if self.known.is_empty() => self.primary.shard(count),
+            (None, _) => return 0..count,
         };
         shard.0..shard.0 + 1
     }

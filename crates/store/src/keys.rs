@@ -154,8 +154,13 @@ pub fn part_of(key: &[u8]) -> (IndexId, Bucket) {
 
 /// The start of a row's key, up to the end of the column that says which shard it is in, and the digest of that column.
 /// There is none for a [failure](crate::computed) that every shard records.
-pub fn sharded_by(key: &[u8]) -> Option<(&[u8], weir_types::Digest)> {
+pub fn sharded_by(key: &[u8], spreads_nulls: bool) -> Option<(&[u8], weir_types::Digest)> {
     let start = match key[HEADER..] {
+        _ if spreads_nulls && Key::is_null_first(&key[COLUMNS_AT..]) => match key[HEADER..] {
+            // A failure's cause is where its second column would be.
+            [0, _, 0 | u8::MAX, ..] => return None,
+            _ => COLUMNS_AT + 1,
+        },
         [0, 0, ..] => return None,
         // A failure with no known column goes by its primary key, which follows its cause.
         [0, u8::MAX, ..] => COLUMNS_AT + 1,

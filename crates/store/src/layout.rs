@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_cluster::ClusterState;
-use weir_plan::{Catalog, Index, RowOrder, SharedMap, Sieve, Table};
+use weir_plan::{Index, RowOrder, SharedMap, Sieve, Table};
+use weir_planted::Bug;
 use weir_types::{Digest, IndexId, Key, PackedRow, RowCodec, ShardId, TableId, Value, fuel};
 
 use crate::Bucket;
@@ -28,8 +29,10 @@ pub struct Layout {
     pub columns: Vec<usize>,
     /// How they are encoded.
     pub order: RowOrder,
-    /// The column of the source that says which shard a row is in, unless that takes an expression.
+    /// The column of the source that is its first, unless that takes an expression.
     pub shard_column: Option<usize>,
+    /// Whether an entry that starts with NULL is in the shard of its [second column](crate::spread).
+    pub spreads_nulls: bool,
     /// Whether it keeps each row in the same shard as the source's primary key does.
     pub is_sharded_like_table: bool,
     pub computation: Option<Computation>,
@@ -64,7 +67,8 @@ impl Entry {
 }
 
 impl Layout {
-    pub fn of(index: &Index, catalog: &Catalog) -> Layout {
+    pub fn of(index: &Index, state: &ClusterState) -> Layout {
+        let catalog = &state.catalog;
         let table = catalog.table(index.table).expect("an index has a table");
         let order = RowOrder::of(index, catalog);
         let columns = Vec::from_iter(order.columns.iter().map(|by| by.column));
@@ -84,6 +88,7 @@ impl Layout {
             computation: projected.map(|(_, join)| Computation::new(join, source, primary)),
             sieve: index.sieve().cloned().unwrap_or_default(),
             codec: RowCodec::new(&columns, index.held.as_deref()),
+            spreads_nulls: state.spreads_nulls(index),
             shard_column,
             columns,
             order,
@@ -127,7 +132,7 @@ impl Layout {
                     Computed::Nothing => return false,
                     Computed::Row => PackedRow::append(&entry.values, &mut entry.computed),
                     Computed::Failed(failure) => {
-                        entry.shards = failure.shards(shard_count);
+                        entry.shards = failure.shards(shard_count, self.spreads_nulls);
                         entry.key = failure
                             .key(self.index, Bucket::of(ShardId(entry.shards.start), shard_count));
                         return true;
@@ -145,15 +150,29 @@ impl Layout {
     pub fn place(&self, key: &Key, shard_count: u16, entry: &mut Entry) {
         // A long key is copied and hashed whole, though it is stored short, and may be a default that no row stores.
         fuel::count(KEY_BYTE_FUEL * key.heap_size() as u64);
-        let first = &key.as_bytes()[..Key::column_length(key.as_bytes()).expect("a whole key")];
-        let shard = Digest::of(first).shard(shard_count);
+        let digest = Key::shard_digest(key.as_bytes(), self.spreads_nulls);
+        let shard = digest.expect("no primary key is NULL").shard(shard_count);
+        let length = Key::column_length(key.as_bytes()).expect("a whole key");
         entry.shards = shard.0..shard.0 + 1;
         entry.key.clear();
         entry
             .key
             .extend_from_slice(&keys::shard_prefix(self.index, Bucket::of(shard, shard_count)));
-        entry.key.push(first.len().min(u8::MAX.into()) as u8);
+        entry.key.push(length.min(u8::MAX.into()) as u8);
         entry.key.extend_from_slice(&keys::abbreviated(key.as_bytes()));
+    }
+
+    /// Whether the entries whose first column has this `digest` may be in any shard.
+    #[inline]
+    pub fn is_spread(&self, digest: Digest) -> bool {
+        digest == Digest::NULL && self.spreads_nulls
+    }
+
+    /// The key to go on from, if the entry with the engine's `key` is among the spread NULLs of its shard.
+    #[inline]
+    pub fn past_spread_nulls(&self, key: &[u8]) -> Option<Vec<u8>> {
+        let is_null = || key[keys::HEADER] == 1 && Key::is_null_first(&key[COLUMNS_AT..]);
+        (self.spreads_nulls && is_null()).then(|| keys::past(&key[..=COLUMNS_AT]))
     }
 
     /// Gives its value to the `entry` that has been [located](Self::locate) for `row`.
@@ -243,7 +262,7 @@ impl Schema {
         let (mut by_index, mut by_storage) = (BTreeMap::new(), BTreeMap::new());
         let mut by_source: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for index in catalog.indexes().filter(|index| catalog.is_on_disk(index)) {
-            let layout = Arc::new(Layout::of(index, catalog));
+            let layout = Arc::new(Layout::of(index, state));
             by_source.entry(layout.source).or_default().push(Layout::clone(&layout));
             ids.push(layout.index);
             by_storage.insert(layout.index, layout.clone());
@@ -271,6 +290,12 @@ impl Schema {
     /// The index that is stored under this id.
     pub fn stored(&self, storage: IndexId) -> Option<&Layout> {
         self.by_storage.get(&storage).map(Arc::as_ref)
+    }
+
+    /// Whether the index that is stored under this id spreads its NULLs.
+    pub fn spreads_nulls(&self, storage: IndexId) -> bool {
+        self.stored(storage).is_some_and(|it| it.spreads_nulls)
+            && !Bug::DivideNullsByFirstColumn.is_planted()
     }
 
     /// Whether anything is stored under this id.

@@ -5,7 +5,8 @@
 //! selection still sees every row in the range: leaving out the others changes no answer.
 
 use weir_expr::{Comparison, Expr};
-use weir_plan::{Lookup, Reduce, Target};
+use weir_plan::{Lookup, Reduce};
+use weir_planted::Bug;
 use weir_types::{Key, Value};
 
 use crate::Bucket;
@@ -38,7 +39,7 @@ struct EachLength {
 impl<'a> Range<'a> {
     /// For a lookup that does not give all of the index's columns.
     pub fn of(lookup: &Lookup, layout: &'a Layout, bucket: Bucket) -> Range<'a> {
-        let key = if let Target::Key(key) = &lookup.target { key.clone() } else { Key::EMPTY };
+        let key = lookup.target.key().cloned().unwrap_or(Key::EMPTY);
         let (selection, column) = (&*lookup.selection, layout.columns[key.columns().count()]);
         let enough = match &selection.reduce {
             Reduce::First { order, limit } if order.is_empty() => Some(*limit),
@@ -116,6 +117,13 @@ impl<'a> Range<'a> {
     /// A later key of the engine's to go on from, if the row with this one and all up to there are of no use.
     #[inline]
     pub fn skip_from(&self, key: &[u8]) -> Option<Vec<u8>> {
+        // Those are not this shard's rows, and are asked for by their key.
+        if self.key.is_empty()
+            && !Bug::ScanSpreadNullsTwice.is_planted()
+            && let Some(later) = self.layout.past_spread_nulls(key)
+        {
+            return Some(later);
+        }
         let EachLength { start, end, keeps_nulls } = self.each_length.as_ref()?;
         let (length, columns) = key.split_at(keys::COLUMNS_AT);
         match (start, end) {

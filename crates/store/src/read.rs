@@ -33,7 +33,7 @@ pub struct Page {
     /// What the selection made of the rows of this page.
     pub found: Found,
     /// Where the next page starts, if there may be one. It is good on any replica, and at any
-    /// later position, though that of a whole shard only until a split. An empty one is the start.
+    /// later position, though that of a whole shard or of a [spread](crate::spread) NULL only until a split. An empty one is the start.
     pub resume: Option<Bytes>,
     /// How many rows were read for it.
     pub scanned: u64,
@@ -210,12 +210,19 @@ impl Version {
             return Err(ReadError::NotHeld);
         }
         let layout = self.schema.index(lookup.index).ok_or(ReadError::NoSuchIndex(lookup.index))?;
+        // A part of a spread NULL must never pass for all of it.
+        if matches!(&lookup.target, Target::Key(key) if layout.spreads_nulls && key.starts_with_null())
+        {
+            return Err(ReadError::NotHeld);
+        }
         if self.falls_short(layout.index, shard) && !self.has_row(layout, &lookup.target)? {
             return Err(ReadError::Incomplete(layout.index, shard));
         }
         let bucket = self.bucket(shard);
         let is_of_parent = |cursor: &[u8]| !cursor.is_empty() && keys::part_of(cursor).1 != bucket;
-        if matches!(lookup.target, Target::Shard(_)) && resume.is_some_and(is_of_parent) {
+        if matches!(lookup.target, Target::Shard(_) | Target::Within(..))
+            && resume.is_some_and(is_of_parent)
+        {
             return Err(ReadError::Incomplete(layout.index, shard));
         }
         self.reader(layout, shard).page(lookup, resume, budget)
@@ -253,7 +260,7 @@ impl Reader<'_> {
                 let prefix = Some(self.first_rows(range, budget)?);
                 return Ok(Page { prefix, ..Page::default() });
             }
-            Target::Key(key) => {
+            Target::Key(key) | Target::Within(_, key) => {
                 let is_whole = key.columns().count() == layout.columns.len();
                 (keys::key_prefix(layout.index, bucket, key), is_whole)
             }

@@ -480,7 +480,7 @@ impl Server {
 /// Whether a request is likely to read only a few rows.
 fn are_small(priority: Priority, questions: &[Question]) -> bool {
     let is_small = |(lookup, resume): &Question| match &lookup.target {
-        Target::Key(_) => resume.is_none(),
+        Target::Key(_) | Target::Within(..) => resume.is_none(),
         Target::Range(_, range) => !range.key.is_empty(),
         Target::Shard(_) => false,
     };

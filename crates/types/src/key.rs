@@ -129,6 +129,23 @@ impl Key {
         column == [NULL]
     }
 
+    /// The key of one column that is NULL.
+    pub fn null() -> Key {
+        Key::from_bytes(&[NULL])
+    }
+
+    /// Whether the first of some encoded `columns` is NULL.
+    #[inline]
+    pub fn is_null_first(columns: &[u8]) -> bool {
+        columns.first() == Some(&NULL)
+    }
+
+    /// Whether its first column is NULL.
+    #[inline]
+    pub fn starts_with_null(&self) -> bool {
+        Key::is_null_first(&self.0)
+    }
+
     /// Whether any column is NULL.
     pub fn has_null(&self) -> bool {
         self.0.contains(&NULL) && self.columns().any(Key::is_null)
@@ -153,6 +170,14 @@ impl Key {
     /// The digest of the first column.
     pub fn digest(&self) -> Digest {
         Digest::of(self.columns().next().unwrap_or_default())
+    }
+
+    /// The digest that chooses the shard of an index's rows with these leading `columns`, if they all have one shard. It is
+    /// of the first column, or of the second if the first is NULL and the index `spreads_nulls`.
+    #[inline]
+    pub fn shard_digest(columns: &[u8], spreads_nulls: bool) -> Option<Digest> {
+        let rest = &columns[usize::from(spreads_nulls && Key::is_null_first(columns))..];
+        Some(Digest::of(&rest[..Key::column_length(rest)?]))
     }
 
     /// How keys are ordered within a shard of the store: by the length of the first column, capped,

@@ -97,7 +97,8 @@ impl Recorder {
             priority = Priority::Scan;
         }
         parts.filler.metrics.upqueries.inc_by(lookups.len() as u64);
-        let pages = parts.shards.pages(self.step.position, lookups, priority).await?;
+        let at = (self.step.position, &*self.step.state);
+        let pages = parts.shards.pages(at, lookups, priority).await?;
         let used = &mut *self.used.lock();
         (used.fetched, used.has_scanned) =
             (used.fetched + pages.len(), used.has_scanned || priority == Priority::Scan);
@@ -253,9 +254,8 @@ impl Snapshot for Recorder {
         let asker = if may_restart { Asker::Fill } else { Asker::Snapshot };
         let mut fetched = ranges.iter().zip(filler.fetch_for(&self.step, &ranges, asker).await?);
         let used = &mut *self.used.lock();
-        // A range with no key is merged from all shards.
-        let shards =
-            |range: &Range| if range.key.is_empty() { self.shard_count().into() } else { 1 };
+        let is_merged = |range: &Range| !weir_store::is_in_one_shard(range, &self.step.state);
+        let shards = |range: &Range| if is_merged(range) { self.shard_count().into() } else { 1 };
         used.fuel += FETCH_FUEL + FETCHED_ROW_FUEL * ranges.iter().map(shards).sum::<u64>();
         used.fetched += ranges.len();
         used.has_scanned |= ranges.iter().any(|range| range.key.is_empty());

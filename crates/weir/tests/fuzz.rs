@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use weir_fuzzer::history::{self, Level, Tester};
-use weir_fuzzer::{Pair, Tally, choices, play, ways};
+use weir_fuzzer::{FIRST_SEED_OF_NULLS, Pair, Tally, choices, play, ways};
 
 fn agrees(view_memory: &str, seeds: Range<u64>) {
     let mut pair = Pair::start(Path::new(env!("CARGO_BIN_EXE_weir")), view_memory).unwrap();
@@ -35,6 +35,14 @@ fn random_views_agree_with_postgres_while_keys_and_operators_come_and_go_at_rand
 #[test]
 fn random_views_agree_with_postgres_with_functions_and_extensions() {
     agrees("16MiB", 75..77);
+}
+
+#[test]
+fn random_views_agree_with_postgres_when_most_values_are_null() {
+    let mut pair = Pair::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
+    for seed in FIRST_SEED_OF_NULLS..FIRST_SEED_OF_NULLS + 4 {
+        assert_eq!(play(&mut pair, seed).unwrap().differences, [""; 0]);
+    }
 }
 
 #[test]

@@ -5,6 +5,9 @@ use std::ops::RangeInclusive;
 
 use rand::prelude::*;
 
+/// From this seed on, most values are NULL.
+pub const FIRST_SEED_OF_NULLS: u64 = 1_000_000_000;
+
 /// Thrown through a shared reference, so that one throw can be an argument to another.
 pub struct Dice {
     source: RefCell<StdRng>,
@@ -12,6 +15,7 @@ pub struct Dice {
     pub(crate) calls_functions: bool,
     /// Whether it has `citext`, `hstore`, ranges, bit strings and the rarer unique constraints.
     pub(crate) is_extended: bool,
+    is_mostly_null: bool,
 }
 
 impl Dice {
@@ -21,6 +25,7 @@ impl Dice {
             source: RefCell::new(StdRng::seed_from_u64(seed)),
             calls_functions: false,
             is_extended: false,
+            is_mostly_null: seed >= FIRST_SEED_OF_NULLS,
         }
     }
 
@@ -37,6 +42,11 @@ impl Dice {
     /// True once in so many throws.
     pub fn one_in(&self, odds: usize) -> bool {
         self.below(odds) == 0
+    }
+
+    /// Whether a value is to be NULL. That is once in so many throws, unless most are.
+    pub fn gives_null(&self, odds: usize) -> bool {
+        if self.is_mostly_null { self.below(5) < 3 } else { self.one_in(odds) }
     }
 
     /// One of `options`, which must not be empty.

@@ -39,7 +39,7 @@ mod types;
 mod view;
 pub mod ways;
 
-pub use crate::dice::Dice;
+pub use crate::dice::{Dice, FIRST_SEED_OF_NULLS};
 pub use crate::pair::Pair;
 pub use crate::round::{VIEWS_PER_ROUND, play, schema_with_views};
 pub use crate::tally::Tally;

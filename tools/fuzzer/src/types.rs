@@ -68,7 +68,7 @@ pub fn further() -> impl Iterator<Item = Type> {
 pub fn literal(dice: &Dice, ty: Type) -> String {
     let (_, values) =
         VALUES.iter().chain(FURTHER_VALUES).find(|(name, _)| *name == ty).expect("a known type");
-    quote((!dice.one_in(7)).then(|| dice.pick(values)), ty)
+    quote((!dice.gives_null(7)).then(|| dice.pick(values)), ty)
 }
 
 pub fn quote(text: Option<&str>, ty: Type) -> String {

@@ -6,6 +6,7 @@ mod damage;
 mod following;
 mod log_copies;
 mod moves;
+mod nulls;
 mod outages;
 mod precedence;
 mod receipts;
@@ -154,6 +155,8 @@ pub enum Scene {
     RaisedBound,
     /// The checker's views are read in every way in which an answer can be made.
     EveryWayToAnswer,
+    /// Reads of a key that is in every shard are right through writes, a load, a split and the loss of a worker.
+    MostlyNull,
     /// Operators of every kind stay exact beside racing writes, migrations and crashes. With an odd seed, their keys
     /// are also evicted at random.
     Following,
@@ -273,6 +276,7 @@ impl Scene {
             // Their writes are slow by a round trip for each row, which a mirror would spare them.
             keeping: match self {
                 Scene::TimeoutInALine | Scene::SlowWriteByKeys => Keeping::Filed,
+                Scene::MostlyNull => [Keeping::Mirrored, Keeping::Filed][seed as usize % 2],
                 _ => shape.keeping,
             },
             worker_memory_bytes: 64 << 20,
@@ -346,6 +350,7 @@ impl Scene {
             Scene::WriteBesideMoves => time::write_beside_moves(world),
             Scene::RaisedBound => raised_bound(world),
             Scene::EveryWayToAnswer => every_way_to_answer(world),
+            Scene::MostlyNull => nulls::mostly_null(world),
             Scene::Following => following::following(world, Spread::Shared),
             Scene::FarKeys => following::following(world, Spread::Apart),
             Scene::WorkersApart => apart::workers_apart(world),

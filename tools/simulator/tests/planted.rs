@@ -238,6 +238,21 @@ fn trusting_a_receipt_wrongly() {
 }
 
 #[test]
+fn taking_a_spread_null_to_be_in_one_shard() {
+    for (bug, seed) in [
+        (Bug::DivideNullsByFirstColumn, "1"),
+        (Bug::WriteNullsToOneShard, "1"),
+        (Bug::TrustSegmentWithNull, "0"),
+        (Bug::KeepFailuresWithNull, "1"),
+        (Bug::ScanNoSpreadNulls, "1"),
+        (Bug::ScanSpreadNullsTwice, "1"),
+        (Bug::CutPartOfNullsShort, "1"),
+    ] {
+        fails_its_scene(bug, "mostly-null", seed);
+    }
+}
+
+#[test]
 fn missing_a_change_of_the_schema() {
     for (bug, scene) in [
         (Bug::CompleteNewsUnheard, "change-while-cut-off"),

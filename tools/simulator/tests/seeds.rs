@@ -118,6 +118,7 @@ fn every_scene_passes() {
         "writer-on-down-worker",
         "raised-bound",
         "every-way-to-answer",
+        "mostly-null",
         "following",
         "far-keys",
         "workers-apart",

@@ -10,7 +10,7 @@ use weir_cluster::WorkerId;
 use weir_log::Step;
 use weir_plan::{Prefix, Range, unfit};
 use weir_planted::Bug;
-use weir_store::Priority;
+use weir_store::{Priority, is_in_one_shard};
 use weir_types::{Key, Position, Result, TableId, Value};
 
 use super::Filler;
@@ -48,7 +48,11 @@ impl Filler {
                 let at = if is_late { step.position.next() } else { step.position };
                 let prefixes = self.read_store(step, at, ranges).await?;
                 let keep = |(range, prefix): (_, Prefix)| {
-                    let cost = LOOKUP_COST + prefix.rows.len() as u64;
+                    let is_spread =
+                        |it: &Range| !it.key.is_empty() && !is_in_one_shard(it, &step.state);
+                    let shards =
+                        if is_spread(range) { step.state.placement.shard_count() } else { 1 };
+                    let cost = u64::from(shards) * LOOKUP_COST + prefix.rows.len() as u64;
                     self.keep(range, prefix, step, cost)
                 };
                 Ok(ranges.iter().zip(prefixes).map(keep).collect())

@@ -105,7 +105,8 @@ impl Snapshot for Source<'_> {
             _ => Priority::Scan,
         };
         self.filler.metrics.upqueries.inc_by(lookups.len() as u64);
-        let pages = self.filler.shards.pages(self.step.position, lookups, priority).await?;
+        let at = (self.step.position, &*self.step.state);
+        let pages = self.filler.shards.pages(at, lookups, priority).await?;
         Ok(pages
             .into_iter()
             .map(|it| Page { found: it.found, resume: it.resume, scanned: it.scanned })

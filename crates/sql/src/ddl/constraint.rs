@@ -251,7 +251,8 @@ impl Editor {
             name => name.to_owned(),
         };
         self.claim(table.belongs.schema, &name, false)?;
-        let spare = self.spare_index(table.id, &columns, &weir_plan::Sieve::default());
+        let spare =
+            self.spare_index(table.id, &columns, &Default::default(), node.nulls_not_distinct);
         let spare = spare.filter(|_| node.contype() == ConstrType::ConstrUnique);
         Ok(Index {
             name,

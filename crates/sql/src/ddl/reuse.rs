@@ -1,5 +1,6 @@
 //! How a statement that is applied again takes up what an earlier try has built, so that no table is read twice.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_plan::{Edit, Ids, Index, Object, Sieve};
@@ -12,6 +13,8 @@ use super::editor::Editor;
 pub struct Reuse {
     /// The storage of the nameless indexes that any index with the same rows may take over, even a unique one.
     pub spare_indexes: Vec<IndexId>,
+    /// The storage of the indexes that spread their NULLs over all shards. Those cannot find that two are duplicates.
+    pub spread_indexes: Arc<BTreeSet<IndexId>>,
     /// The copy that has been made for the statement, if it rewrites a table.
     pub copy: Option<Arc<EarlierCopy>>,
 }
@@ -48,10 +51,12 @@ impl Editor {
         table: TableId,
         columns: &[usize],
         sieve: &Sieve,
+        equates_nulls: bool,
     ) -> Option<Index> {
         let fits = |it: &&Arc<Index>| {
             it.implicit
                 && self.reuse.spare_indexes.contains(&it.storage())
+                && !(equates_nulls && self.reuse.spread_indexes.contains(&it.storage()))
                 && it.columns == columns
                 && it.reordered.is_empty()
                 && it.held.is_none()

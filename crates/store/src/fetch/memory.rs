@@ -75,7 +75,7 @@ impl Fetch<'_> {
         // Hundreds of scans, each waiting for its second page, would else take all the room.
         let is_busy = bytes > FEW_BYTES && self.shared.local.memory.leased() > 2 * share_bytes;
         let can_wait = |item: &Item| match &item.lookup.target {
-            Target::Shard(_) => true,
+            Target::Shard(_) | Target::Within(..) => true,
             Target::Range(_, range) => range.key.is_empty(),
             Target::Key(_) => false,
         };

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use weir_cluster::ClusterState;
 use weir_types::{IndexId, Position, ShardId};
@@ -20,15 +21,15 @@ pub type Edits = BTreeMap<Vec<u8>, Vec<u8>>;
 pub struct Disk {
     rows: Box<dyn Snapshot>,
     records: Records,
-    pub(super) schema: Schema,
+    pub(super) schema: Arc<Schema>,
 }
 
 impl Disk {
     /// Finds out what is on the disk.
     pub fn open(disk: Box<dyn Snapshot>) -> Result<Self, EngineError> {
         let records = Records::read(&*disk)?.unwrap_or_default();
-        let (rows, schema) = (records.inheritance.view(disk), Schema::of(&records.state));
-        Ok(Self { rows, records, schema })
+        let schema = Arc::new(Schema::of(&records.state));
+        Ok(Self { rows: records.inheritance.view(disk, &schema), records, schema })
     }
 
     /// The last entry that it has applied.

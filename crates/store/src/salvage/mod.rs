@@ -212,7 +212,7 @@ impl<'a> Sources<'a> {
             let mut offer = |rest: &[u8], value: &[u8]| {
                 key.splice(keys::HEADER.., rest.iter().copied());
                 // A parent's bucket has the rows of its other heirs too.
-                let is_own = keys::sharded_by(&key)
+                let is_own = keys::sharded_by(&key, layout.spreads_nulls)
                     .is_none_or(|(_, it)| it.shard(shard.count()) == shard.shard());
                 outcome = self.is_known(&layers[..nth], rest).map(|is_known| {
                     if is_known || !is_own {

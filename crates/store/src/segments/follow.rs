@@ -377,7 +377,7 @@ impl Load {
 /// How an index is stored, if every replica that is whole has the same entries of it, and those follow from the stream's changes.
 fn layout_to_hold(id: IndexId, state: &ClusterState) -> Option<Layout> {
     let index = state.catalog.index(id).filter(|index| state.catalog.is_on_disk(index))?;
-    let layout = Layout::of(index, &state.catalog);
+    let layout = Layout::of(index, state);
     let is_sure =
         !state.is_backfilling(layout.index) && !state.unverified_tables.contains(&layout.source);
     (is_sure && !layout.can_fail()).then_some(layout)

@@ -100,6 +100,10 @@ impl Copy {
         let (prefix, from) = (keys::shard_prefix(self.part.0, self.part.1), self.next.take());
         let (mut bytes, mut room) = (0, version.rows.rows_per_page());
         version.rows.scan_once(&prefix, &from.unwrap_or_default(), &mut |key, value| {
+            if let Some(later) = self.load.index.layout.past_spread_nulls(key) {
+                self.next = Some(later.into());
+                return ControlFlow::Break(());
+            }
             if bytes >= SLICE_BYTES || room == 0 {
                 self.next = Some(Bytes::copy_from_slice(key));
                 return ControlFlow::Break(());

@@ -35,9 +35,9 @@ mod symbols;
 mod tests;
 mod upkeep;
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::{Arc, LazyLock};
 
 use arc_swap::ArcSwap;
 use parking_lot::{Mutex, RwLock};
@@ -45,6 +45,7 @@ use prometheus_client::metrics::counter::Counter;
 use weir_log::{Step, Stream};
 use weir_net::Host;
 use weir_plan::Lookup;
+use weir_planted::Bug;
 use weir_types::{Digest, HashMap, HashSet, IndexId, Key, Position};
 
 pub use self::changes::KeyHash;
@@ -248,8 +249,14 @@ impl Segments {
 }
 
 impl Index {
+    /// The one that has the list whose first column has this `digest`. None has all of a [spread](crate::spread) NULL, so
+    /// that is given one which is never loaded. Its edits are then dropped, and its readers go to the replicas.
     #[inline]
     fn segment(&self, digest: Digest) -> &Segment {
+        static NEVER_LOADED: LazyLock<Segment> = LazyLock::new(Segment::default);
+        if self.layout.is_spread(digest) && !Bug::TrustSegmentWithNull.is_planted() {
+            return &NEVER_LOADED;
+        }
         &self.segments[usize::from(digest.shard(self.segments.len() as u16).0)]
     }
 }

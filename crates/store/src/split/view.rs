@@ -7,9 +7,11 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use weir_planted::Bug;
+use weir_types::IndexId;
 
 use super::Inheritance;
 use crate::engine::{EngineError, Snapshot, Stop, Visitor};
+use crate::layout::Schema;
 use crate::{Bucket, keys};
 
 /// After so many rows of one list of another heir, the rest of it is passed by a seek. It may have millions.
@@ -18,12 +20,20 @@ const ROWS_BEFORE_SEEK: usize = 16;
 struct View {
     disk: Box<dyn Snapshot>,
     inheritance: Arc<Inheritance>,
+    schema: Arc<Schema>,
 }
 
 impl Inheritance {
-    /// `disk` must be of the moment that this is.
-    pub fn view(self: &Arc<Self>, disk: Box<dyn Snapshot>) -> Box<dyn Snapshot> {
-        if self.is_empty() { disk } else { Box::new(View { disk, inheritance: self.clone() }) }
+    /// `disk` and `schema` must be of the moment that this is.
+    pub fn view(
+        self: &Arc<Self>,
+        disk: Box<dyn Snapshot>,
+        schema: &Arc<Schema>,
+    ) -> Box<dyn Snapshot> {
+        if self.is_empty() {
+            return disk;
+        }
+        Box::new(View { disk, inheritance: self.clone(), schema: schema.clone() })
     }
 }
 
@@ -37,14 +47,16 @@ impl View {
     /// Passes on the rows of `heir` that a `scan` of its parent finds. It may stop within a long list of another heir,
     /// and then gives the start of that list's keys.
     fn sift(
-        heir: Bucket,
+        &self,
+        (index, heir): (IndexId, Bucket),
         visit: Visitor,
         scan: impl FnOnce(Visitor) -> Result<(), EngineError>,
     ) -> Result<Option<Vec<u8>>, EngineError> {
         let (mut own_key, mut other_list, mut passed) = (Vec::new(), Vec::new(), 0);
+        let spreads_nulls = self.schema.spreads_nulls(index);
         scan(&mut |key, value| {
-            let list =
-                keys::sharded_by(key).filter(|(_, it)| it.shard(heir.count()) != heir.shard());
+            let list = keys::sharded_by(key, spreads_nulls)
+                .filter(|(_, it)| it.shard(heir.count()) != heir.shard());
             let Some((list, _)) = list.filter(|_| !Bug::InheritBothHalves.is_planted()) else {
                 key.clone_into(&mut own_key);
                 keys::set_bucket(&mut own_key, heir);
@@ -80,7 +92,7 @@ impl Snapshot for View {
         };
         let (prefix, mut from) = (keys::in_bucket(prefix, parent), keys::in_bucket(from, parent));
         let mut stop = None;
-        while let Some(list) = Self::sift(heir, visit, |it| {
+        while let Some(list) = self.sift((keys::index_of(&prefix), heir), visit, |it| {
             self.disk.scan_page(&prefix, &from, skip_bytes, it).map(|key| stop = key)
         })? {
             from = keys::past(&list);
@@ -113,9 +125,9 @@ impl Snapshot for View {
         };
         assert_eq!(keys::part_of(start), keys::part_of(end), "a read is of one shard");
         let (mut start, mut end) = (keys::in_bucket(start, parent), keys::in_bucket(end, parent));
-        while let Some(list) =
-            Self::sift(heir, visit, |it| self.disk.scan_between((&start, &end), reverse, it))?
-        {
+        while let Some(list) = self.sift((keys::index_of(&start), heir), visit, |it| {
+            self.disk.scan_between((&start, &end), reverse, it)
+        })? {
             if reverse { end = list } else { start = keys::past(&list) }
         }
         Ok(())
@@ -132,7 +144,7 @@ impl Snapshot for View {
 
 #[cfg(test)]
 mod tests {
-    use weir_types::{IndexId, Key, ShardId, Value};
+    use weir_types::{Key, ShardId, Value};
 
     use super::*;
     use crate::engine::{Batch, Write};
@@ -172,7 +184,7 @@ mod tests {
     fn an_heir_reads_as_it_will_once_its_parent_is_divided() {
         let mut inheritance = Inheritance::default();
         (0..4).for_each(|heir| inheritance.insert(INDEX, ShardId(heir), Bucket::of(ShardId(0), 1)));
-        let (view, divided) = (Arc::new(inheritance).view(stored(1)), stored(4));
+        let (view, divided) = (Arc::new(inheritance).view(stored(1), &Arc::default()), stored(4));
         for heir in 0..4 {
             let start = keys::shard_prefix(INDEX, Bucket::of(ShardId(heir), 4));
             let end = keys::past_part(&start);

@@ -6,7 +6,7 @@
 
 use weir_plan::{ChangedRows, Changes};
 use weir_planted::Bug;
-use weir_types::IndexId;
+use weir_types::{Digest, IndexId};
 
 use super::{Condition, Writer};
 use crate::abandoned::{self, Allowance};
@@ -23,14 +23,16 @@ impl Writer {
     fn rows_here<'a>(
         &'a self,
         rows: &ChangedRows<'a>,
-        layout: &Layout,
+        layout: &'a Layout,
     ) -> impl Iterator<Item = usize> + use<'a> {
         let count = self.state.placement.shard_count();
         let has_all = self.holdings.all().len() == usize::from(count);
         let digests = layout.shard_column.filter(|_| !has_all).map(|column| rows.digests(column));
-        let is_here =
-            move |&row: &usize| digests.is_none_or(|it| self.holdings.has(it[row].shard(count)));
-        rows.numbers().filter(is_here)
+        let may_be_here = move |digest: Digest| {
+            layout.is_spread(digest) && !Bug::WriteNullsToOneShard.is_planted()
+                || self.holdings.has(digest.shard(count))
+        };
+        rows.numbers().filter(move |&row| digests.is_none_or(|it| may_be_here(it[row])))
     }
 
     /// Adds the writes of `changes` to `batch`, or gives them as a parcel if they are too large for that.

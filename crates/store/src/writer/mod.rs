@@ -410,7 +410,7 @@ impl Writer {
                 .filter(|&index| self.state.is_backfilling(index))
                 .collect(),
             debts: debts.clone(),
-            rows: self.inheritance.view(self.engine.snapshot()),
+            rows: self.inheritance.view(self.engine.snapshot(), &self.schema),
             is_dividing: !self.inheritance.is_empty(),
             schema: self.schema.clone(),
             shard_count: self.state.placement.shard_count(),

@@ -120,7 +120,8 @@ impl Writer {
         (index, bucket): (IndexId, Bucket),
     ) -> Option<(Position, Box<dyn Snapshot>)> {
         let is_here = self.schema.has(index) && self.holdings.has(bucket.shard());
-        is_here.then(|| (self.position, self.inheritance.view(self.engine.snapshot())))
+        is_here
+            .then(|| (self.position, self.inheritance.view(self.engine.snapshot(), &self.schema)))
     }
 
     /// Ends what that began `at` a position, and says whether a page came and was still of use. A row that the

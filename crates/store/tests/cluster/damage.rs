@@ -9,7 +9,7 @@ use std::time::Duration;
 use weir_cluster::{Command, Setting};
 use weir_plan::{Lookup, Target};
 use weir_store::engine::{Batch, Room};
-use weir_store::{Engine, MemoryEngine, Priority};
+use weir_store::{Engine, MemoryEngine};
 use weir_types::ShardId;
 
 use crate::SECOND;
@@ -48,7 +48,7 @@ fn scan(world: &mut World) {
         let (at, target) = (world.position(), Target::Shard(ShardId(0)));
         let lookup = Lookup { index: BY_ID, target, selection: Arc::default() };
         world.on(worker, async move |node| {
-            drop(node.shards.page(at, lookup, None, Priority::Scan).await);
+            drop(node.scan(at, lookup).await);
         });
     }
 }
@@ -105,9 +105,7 @@ fn a_damaged_store_with_no_room_does_not_wait_for_a_peer_that_has_been_replaced(
     world.until("the damage is found", |world| {
         let (at, target) = (world.position(), Target::Shard(ShardId(0)));
         let lookup = Lookup { index: BY_ID, target, selection: Arc::default() };
-        world.on(1, async move |node| {
-            drop(node.shards.page(at, lookup, None, Priority::Scan).await)
-        });
+        world.on(1, async move |node| drop(node.scan(at, lookup).await));
         world.status().is_some_and(|status| status.workers.iter().any(|worker| worker.unsound))
     });
     world.run_for(3 * GIVE_UP_AFTER);

@@ -3,6 +3,7 @@
 mod damage;
 mod memory;
 mod model;
+mod nulls;
 mod splits;
 mod world;
 
@@ -158,8 +159,7 @@ fn a_position_is_forgotten_unless_a_scan_is_using_it() {
     let (rows, forgotten) = world.on(0, async move |node| {
         let mut rows = 0;
         for lookup in (0..SHARDS).map(shard) {
-            rows +=
-                node.shards.page(at, lookup, None, Priority::Scan).await.unwrap().found.rows.len();
+            rows += node.scan(at, lookup).await.unwrap().found.rows.len();
             tokio::time::sleep(SECOND * 5 / 4).await;
         }
         (rows, node.lookup(idle, vec![shard(0)], Priority::Scan).await)
@@ -415,9 +415,18 @@ fn a_small_table_comes_down_the_tree_or_round_a_dead_parent() {
 }
 
 /// Each round may lose one disk, and overlaps that with a fault that loses none.
-fn random_faults(seed: u64, gathered_bytes: u64, mut between: impl FnMut(&mut World)) {
+fn random_faults(seed: u64, gathered_bytes: u64, between: impl FnMut(&mut World)) {
+    random_faults_in(World::new, (seed, gathered_bytes), between);
+}
+
+/// The same, in a world that is made so.
+fn random_faults_in(
+    make: fn(u32, u64) -> World,
+    (seed, gathered_bytes): (u64, u64),
+    mut between: impl FnMut(&mut World),
+) {
     let mut random = StdRng::seed_from_u64(seed);
-    let mut world = World::new(random.random_range(3..6), seed);
+    let mut world = make(random.random_range(3..6), seed);
     let mut backups: Vec<MemoryEngine> = Vec::new();
     for _ in 0..4 {
         world.gather(gathered_bytes);
@@ -525,7 +534,7 @@ fn a_read_waits_for_a_large_page_on_a_slow_link() {
         let lookup =
             Lookup { index: BY_ID, target: Target::Shard(shard), selection: Default::default() };
         let large = async |worker| node.endpoint.call(&address(worker), LargePage, SECOND).await;
-        let read = node.shards.page(head.position, lookup, None, Priority::Scan);
+        let read = node.scan(head.position, lookup);
         let (_, page) = tokio::join!(biased; futures::future::join_all((0..3).map(large)), read);
         page.unwrap();
     });

@@ -29,6 +29,8 @@ pub struct Contents {
     pub indexes: Vec<(IndexId, usize)>,
     columns: Vec<Column>,
     pub shard_count: u16,
+    /// Whether group 0 is NULL instead, as is each added column in the older rows.
+    pub has_nulls: bool,
 }
 
 impl Contents {
@@ -43,6 +45,9 @@ impl Contents {
             match &lookup.target {
                 Target::Key(wanted) => key == *wanted,
                 Target::Shard(shard) => key.shard(self.shard_count) == *shard,
+                Target::Within(shard, wanted) => {
+                    key == *wanted && row.key(&[0]).shard(self.shard_count) == *shard
+                }
                 Target::Range(..) => unreachable!("a range is no selection"),
             }
         };
@@ -64,9 +69,15 @@ pub struct Model {
     pub appends: bool,
     /// A row's text is a number of about 20 digits, so many times over.
     pub repeats: usize,
+    /// See [`Contents::has_nulls`].
+    pub has_nulls: bool,
 }
 
 impl Model {
+    pub fn with_text(repeats: usize) -> Model {
+        Model { repeats, ..Model::default() }
+    }
+
     pub fn latest(&self) -> Option<(Position, Contents)> {
         self.history.last_key_value().map(|(position, contents)| (*position, contents.clone()))
     }
@@ -82,10 +93,14 @@ pub struct Writer {
 
 impl Writer {
     pub async fn run(node: Node, model: Rc<RefCell<Model>>, seed: u64) {
+        while model.borrow().has_nulls && node.stream.head().state.format.0 < 5 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
         let position = node.stream.latest().await.unwrap();
         let random = StdRng::seed_from_u64(seed);
         let shard_count = node.stream.wait_for(position).await.state.placement.shard_count();
-        let contents = Contents { shard_count, ..Contents::default() };
+        let has_nulls = model.borrow().has_nulls;
+        let contents = Contents { shard_count, has_nulls, ..Contents::default() };
         let mut writer = Self { node, model, random, contents, position };
         writer.create_table().await;
         writer.write(3000).await;
@@ -101,9 +116,13 @@ impl Writer {
         }
     }
 
+    fn column(&self, name: &str, ty: Type) -> Column {
+        Column { not_null: !self.contents.has_nulls, ..Column::new(name, ty) }
+    }
+
     async fn create_table(&mut self) {
         let columns = [("id", Type::Int8), ("group", Type::Int8), ("text", Type::Text)];
-        self.contents.columns = columns.map(|(name, ty)| Column::new(name, ty)).into();
+        self.contents.columns = columns.map(|(name, ty)| self.column(name, ty)).into();
         self.contents.indexes = vec![(BY_ID, 0), (BY_GROUP, 1)];
         self.declare(vec![self.table(), index(BY_ID, 0, true), index(BY_GROUP, 1, true)], None)
             .await;
@@ -111,8 +130,9 @@ impl Writer {
 
     async fn add_column(&mut self) {
         let number = self.contents.columns.len();
-        let column = Column::new(format!("c{number}"), Type::Int8);
-        self.contents.columns.push(Column { missing: Value::Int(number as i64), ..column });
+        let column = self.column(&format!("c{number}"), Type::Int8);
+        let missing = if column.not_null { Value::Int(number as i64) } else { Value::Null };
+        self.contents.columns.push(Column { missing, ..column });
         self.declare(vec![self.table()], None).await;
     }
 
@@ -169,11 +189,12 @@ impl Writer {
             let last = self.contents.rows.get_max().filter(|_| self.model.borrow().appends);
             let id = last.map_or_else(|| self.random.random_range(0..IDS), |(last, _)| last + 1);
             let group = self.random.random_range(-150..50i64).max(0);
+            let group =
+                if group == 0 && self.contents.has_nulls { Value::Null } else { Value::Int(group) };
             let text = Value::text(self.random.random::<u64>().to_string().repeat(repeats));
             let added = (3..self.contents.columns.len())
                 .map(|_| Value::Int(self.random.random_range(0..50)));
-            let row: Row =
-                [Value::Int(id), Value::Int(group), text].into_iter().chain(added).collect();
+            let row: Row = [Value::Int(id), group, text].into_iter().chain(added).collect();
             let after = self.random.random_bool(0.8).then_some(row);
             let before = match &after {
                 Some(row) => self.contents.rows.insert(id, row.clone()),

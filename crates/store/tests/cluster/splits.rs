@@ -8,12 +8,12 @@ use crate::world::World;
 use crate::{SECOND, random_faults, seeds};
 
 /// Has a worker take some seconds to divide its shards.
-fn slow_down(world: &World, worker: usize) {
+pub fn slow_down(world: &World, worker: usize) {
     world.machines[worker].disk.borrow().limit_pages(Some(3));
     world.machines[worker].thread_delay_ms.store(4, Relaxed);
 }
 
-fn is_dividing(world: &mut World, worker: usize) -> bool {
+pub fn is_dividing(world: &mut World, worker: usize) -> bool {
     world.on(worker, async |node| node.shards.backfills().is_dividing())
 }
 

@@ -12,11 +12,11 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
-use weir_cluster::{Adjustment, Command, CommitRequest, Setting, Status};
+use weir_cluster::{Adjustment, ClusterState, Command, CommitRequest, Setting, Status};
 use weir_log::{SimulatedDisk, Stream, StreamConfig, Voter};
 use weir_net::{Address, Endpoint, Host, sim};
 use weir_plan::{Found, Lookup, Target};
-use weir_store::{Engine, MemoryEngine, Priority, Shards, Store};
+use weir_store::{Engine, MemoryEngine, Page, Priority, Shards, Store};
 use weir_types::{Key, Position, Row, Value};
 
 use crate::model::{Contents, IDS, Model, Writer};
@@ -47,17 +47,28 @@ impl Node {
     ) -> weir_types::Result<Vec<Found>> {
         let questions = lookups.iter().map(|lookup| (lookup.clone(), None)).collect();
         let mut answers = Vec::new();
-        for (lookup, first) in lookups.iter().zip(self.shards.pages(at, questions, priority).await?)
-        {
+        let state = self.state_at(at);
+        let firsts = self.shards.pages((at, &state), questions, priority).await?;
+        for (lookup, first) in lookups.iter().zip(firsts) {
             let (mut found, mut resume) = (first.found, first.resume);
             while resume.is_some() {
-                let page = self.shards.page(at, lookup.clone(), resume, priority).await?;
+                let page = self.shards.page((at, &state), lookup.clone(), resume, priority).await?;
                 lookup.selection.merge(&mut found, page.found);
                 resume = page.resume;
             }
             answers.push(found);
         }
         Ok(answers)
+    }
+
+    /// The first page of a scan.
+    pub async fn scan(&self, at: Position, lookup: Lookup) -> weir_types::Result<Page> {
+        self.shards.page((at, &self.state_at(at)), lookup, None, Priority::Scan).await
+    }
+
+    /// Any other state will do for an index that does not spread its NULLs.
+    fn state_at(&self, at: Position) -> Arc<ClusterState> {
+        self.stream.at(at).unwrap_or_else(|| self.stream.head()).state.clone()
     }
 
     pub fn counter(&self, name: &str) -> u64 {
@@ -105,20 +116,26 @@ pub struct World {
 impl World {
     /// A healthy cluster whose table is loaded and being written.
     pub fn new(workers: u32, seed: u64) -> Self {
-        Self::of(40, NonZeroU32::new(1000), workers, seed)
+        Self::of(Model::with_text(40), NonZeroU32::new(1000), workers, seed)
     }
 
     /// Likewise, with a small table and no limit on the rate of backfills.
     pub fn with_small_table(workers: u32, seed: u64) -> Self {
-        Self::of(1, None, workers, seed)
+        Self::of(Model::with_text(1), None, workers, seed)
     }
 
     /// Like [`new`](Self::new), with rows of 2 KB.
     pub fn with_wide_rows(workers: u32, seed: u64) -> Self {
-        Self::of(100, NonZeroU32::new(1000), workers, seed)
+        Self::of(Model::with_text(100), NonZeroU32::new(1000), workers, seed)
     }
 
-    fn of(repeats: usize, backfill_rate: Option<NonZeroU32>, workers: u32, seed: u64) -> Self {
+    /// Like [`new`](Self::new), but most rows have NULL for their group.
+    pub fn with_nulls(workers: u32, seed: u64) -> Self {
+        let model = Model { has_nulls: true, ..Model::with_text(40) };
+        Self::of(model, NonZeroU32::new(1000), workers, seed)
+    }
+
+    fn of(model: Model, backfill_rate: Option<NonZeroU32>, workers: u32, seed: u64) -> Self {
         let mut sim = turmoil::Builder::new()
             .rng_seed(seed)
             .simulation_duration(Duration::MAX)
@@ -141,7 +158,7 @@ impl World {
                 std::future::pending().await
             }
         });
-        let model = Rc::new(RefCell::new(Model { repeats, ..Model::default() }));
+        let model = Rc::new(RefCell::new(model));
         let mut world = Self { sim, seed, voter, machines: Vec::new(), model };
         (0..workers).for_each(|_| world.add_worker());
         world.on(0, async move |node| {
@@ -333,22 +350,33 @@ impl World {
     }
 }
 
-/// Reads every shard that the node should hold, and counts their rows. None may come from a peer.
+/// Reads every shard that the node should hold, and counts their rows. None may come from a peer, but for NULLs.
 async fn audit(node: &Node, at: Position, contents: &Contents) -> usize {
     let placement = node.stream.head().state.placement.clone();
     let me = placement.worker_at(node.endpoint.address()).unwrap();
-    let remote_requests = node.counter("store_remote_requests");
     let mut rows = 0;
     for shard in placement.shards_of(me) {
         for &(index, _) in &contents.indexes {
             let lookup = Lookup { index, target: Target::Shard(shard), selection: Arc::default() };
-            let found =
-                node.lookup(at, vec![lookup.clone()], Priority::Scan).await.unwrap().remove(0);
-            rows += found.rows.len();
-            assert!(sorted(found) == contents.expected(&lookup), "{lookup:?} is wrong at {at}");
+            let nulls = Lookup { target: Target::Within(shard, Key::null()), ..lookup.clone() };
+            for lookup in [lookup].into_iter().chain(contents.has_nulls.then_some(nulls)) {
+                let remote_requests = node.counter("store_remote_requests");
+                let found =
+                    node.lookup(at, vec![lookup.clone()], Priority::Scan).await.unwrap().remove(0);
+                let found = sorted(found);
+                assert!(found == contents.expected(&lookup), "{lookup:?} is wrong at {at}");
+                // A scan of this shard has the NULLs of all.
+                let null_shard = Target::Shard(Key::null().shard(contents.shard_count));
+                if contents.has_nulls && lookup.target == null_shard {
+                    let all = Lookup { target: Target::Key(Key::null()), ..lookup };
+                    rows += found.len() - contents.expected(&all).len();
+                } else {
+                    rows += found.len();
+                    assert_eq!(node.counter("store_remote_requests"), remote_requests);
+                }
+            }
         }
     }
-    assert_eq!(node.counter("store_remote_requests"), remote_requests);
     rows
 }
 
@@ -414,9 +442,13 @@ async fn read_for_ever(node: Node, machine: Rc<Machine>, model: Rc<RefCell<Model
             recent.map(|(at, contents)| (*at, contents.clone()))
         };
         let Some((at, contents)) = chosen else { continue };
+        if contents.has_nulls && node.stream.at(at).is_none() {
+            continue;
+        }
         let lookup = |_| {
             let (index, column) = contents.indexes[random(contents.indexes.len())];
             let value = Value::Int(random(if column == 0 { IDS as usize } else { 50 }) as i64);
+            let value = if contents.has_nulls && random(8) == 0 { Value::Null } else { value };
             Lookup { index, target: Target::Key(Key::of([value])), selection: Arc::default() }
         };
         let lookups: Vec<Lookup> = (0..=random(4)).map(lookup).collect();

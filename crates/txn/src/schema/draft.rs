@@ -198,6 +198,7 @@ impl Draft {
     pub fn stage(&mut self, ddl: &Ddl, now: i64) -> Result<Vec<Notice>> {
         let mut ddl = ddl.clone().in_format(self.origin.state.format);
         ddl.reuse.spare_indexes = self.origin.state.spare_indexes().collect();
+        ddl.reuse.spread_indexes = self.origin.state.spread_indexes.clone();
         let Applied { catalog, notices, fill } = ddl.apply(&self.catalog, now, advise)?;
         self.fill = fill.map(Arc::new);
         if ddl.is_restore() {
@@ -211,6 +212,11 @@ impl Draft {
 
     /// Fails unless its catalog may be logged. Each statement has been checked, so a fault comes of meeting another change.
     pub(crate) fn check_integrity(&self) -> Result<()> {
+        let state = &self.origin.state;
+        let mut equating = self.catalog.indexes().filter(|it| it.clauses.equates_nulls);
+        if equating.any(|index| index.is_exclusive() && state.spreads_nulls(index)) {
+            return Err(concurrent_change().with_detail("An index has its NULLs in all shards."));
+        }
         if self.is_restore {
             return Ok(());
         }

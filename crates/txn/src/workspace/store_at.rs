@@ -72,7 +72,7 @@ impl StoreAt {
         mut lookups: Vec<(Lookup, Option<Bytes>)>,
         priority: Priority,
     ) -> Result<Vec<weir_store::Page>> {
-        let (shards, at) = (self.worker.shards(), self.step.position);
+        let (shards, at) = (self.worker.shards(), (self.step.position, &*self.step.state));
         let is_hidden = |share: &[_], (lookup, _): &(Lookup, _)| matches!(lookup.target, Target::Shard(it) if !share.contains(&it));
         let hidden = self.share.get().map(|share| {
             let hidden = Vec::from_iter(lookups.iter().map(|it| is_hidden(share, it)));

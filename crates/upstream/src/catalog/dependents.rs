@@ -170,11 +170,10 @@ fn is_nextval(expression: &str) -> bool {
 
 impl UpstreamIndex {
     /// The statement that makes it under `name` on the table of `shape`, but not unique. Plans would rely on that, and
-    /// the stream does not say when it ends.
+    /// the stream does not say when it ends. It keeps `NULLS NOT DISTINCT`, which says how the rows are stored.
     pub fn plain_definition(&self, name: &str, shape: &Shape) -> String {
         let (_, rest) = split_at_words(&self.definition, " USING ").unwrap_or_default();
-        let (keys, rest) = split_at_words(rest, EQUATES_NULLS).unwrap_or((rest, ""));
-        format!("CREATE INDEX {} ON {} USING {keys}{rest}", quoted(name), shape.name())
+        format!("CREATE INDEX {} ON {} USING {rest}", quoted(name), shape.name())
     }
 
     /// Whether it takes two NULLs for duplicates.

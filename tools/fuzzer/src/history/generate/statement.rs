@@ -224,7 +224,7 @@ impl<'a> Statements<'a> {
             let is_text = column.name.starts_with('s');
             let numbers = ["NULL", "0", "-1", "4", large, large];
             dice.pick(if is_text { &["NULL", "'x'", "'-1'"][..] } else { &numbers }).into()
-        } else if dice.one_in(if column.not_null { 30 } else { 6 }) {
+        } else if if column.not_null { dice.one_in(30) } else { dice.gives_null(6) } {
             "NULL".into()
         } else if column.ty == "bigint" && dice.one_in(4) {
             "5000000000".into()
