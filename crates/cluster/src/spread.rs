@@ -53,3 +53,32 @@ fn is_to_spread(index: &Index, catalog: &Catalog) -> bool {
         && index.columns.first().is_some_and(may_be_null)
         && !index.clauses.equates_nulls
 }
+
+#[test]
+fn a_storage_keeps_what_it_began_with() {
+    use weir_plan::{Column, ObjectId, Table};
+    use weir_types::{IndexId, TableId, Type};
+
+    let table = |not_null| {
+        let columns = ["id", "parent"].map(|it| Column { not_null, ..Column::new(it, Type::Int8) });
+        Edit::from(Table::new(TableId(100), "t", columns.into(), IndexId(101)))
+    };
+    let index = |id| Index::new(IndexId(id), TableId(100), vec![usize::from(id != 101)]);
+    let heir = |id, of| Edit::from(Index { heir_of: Some(IndexId(of)), ..index(id) });
+    let remove = |id| Edit::Remove(ObjectId::Index(IndexId(id)));
+    let mut equating = index(104);
+    equating.clauses.equates_nulls = true;
+    let mut state = ClusterState::default();
+    for (format, edits, spread) in [
+        (4, vec![table(false), index(101).into(), index(102).into()], vec![]),
+        (5, vec![index(102).into(), index(103).into(), equating.into()], vec![103]),
+        (5, vec![table(true), index(105).into()], vec![103]),
+        (5, vec![remove(103), heir(106, 103)], vec![103]),
+        (5, vec![table(false), remove(102), heir(107, 102), index(105).into()], vec![103]),
+        (5, vec![remove(106)], vec![]),
+    ] {
+        state.format = Version(format);
+        state.edit_catalog(&edits);
+        assert!(state.spread_indexes.iter().map(|it| it.0).eq(spread), "{edits:?}");
+    }
+}

@@ -176,8 +176,9 @@ impl Shards {
                 &Range { key: Key::EMPTY, bounds: bounds.or(range.bounds.clone()), ..*range };
             // Rows are dealt to shards by a hash, so a few from each are nearly always enough.
             self.0.old_positions.keep(at);
-            let order =
-                RowOrder::of(state.catalog.index(range.index).expect("it is read"), &state.catalog);
+            let index = state.catalog.index(range.index).expect("it is read");
+            let (order, spreads_nulls) =
+                (RowOrder::of(index, &state.catalog), state.spreads_nulls(index));
             let share = range.rows / usize::from(count);
             let mut rows = range.rows.min(
                 SPARE_ROWS_PER_SHARD
@@ -198,18 +199,17 @@ impl Shards {
                     parts = vec![merge(parts, range, &order)];
                 }
                 let merged = merge(parts, range, &order);
-                let is_enough = |it: &Prefix| it.is_complete || it.rows.len() >= range.rows / 2;
-                if is_enough(&merged) || rows >= range.rows.min(MAX_ROWS_PER_SHARD) {
+                if merged.is_complete || merged.rows.len() >= range.rows / 2 {
                     break merged;
                 }
-                // But all the rows that tie in the first column may be in one shard.
-                if let Some(ties) = ties_after(&merged, range, &order)
-                    && let Some(shard) = shard_of(&ties)
-                {
-                    let ties = prefixes(vec![question(shard, ties)]).await?;
+                // But all the rows that tie in the column which chooses the shard are in one.
+                if let Some((digest, ties)) = ties_after(&merged, range, (&order, spreads_nulls)) {
+                    let ties = prefixes(vec![question(digest.shard(count), ties)]).await?;
                     let mut packer = Packer::default();
                     merged.rows.iter().chain(ties[0].rows.iter()).for_each(|row| packer.push(row));
                     break Prefix { rows: packer.finish(), is_complete: false };
+                } else if rows >= range.rows.min(MAX_ROWS_PER_SHARD) {
+                    break merged;
                 }
                 rows = range.rows.min(MAX_ROWS_PER_SHARD);
             });

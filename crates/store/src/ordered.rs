@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use std::ops::ControlFlow;
 
 use weir_plan::{Prefix, Range, RowOrder};
-use weir_types::{Key, Packer};
+use weir_types::{Digest, Key, Packer};
 
 use self::scan::Scan;
 use crate::keys;
@@ -112,15 +112,25 @@ impl Reader<'_> {
 }
 
 /// What is left of `range` in the list that its `first` rows end with, if they end with several of that, and leave room for more.
-pub fn ties_after(first: &Prefix, range: &Range, order: &RowOrder) -> Option<Range> {
+/// A list here is the rows that are bound to share a shard, and the digest says which.
+pub fn ties_after(
+    first: &Prefix,
+    range: &Range,
+    (order, spreads_nulls): (&RowOrder, bool),
+) -> Option<(Digest, Range)> {
     let mut rows = first.rows.iter().skip(first.rows.len().checked_sub(2)?);
     let (before, last) = rows.next().zip(rows.next())?;
     let key = order.prefix(last, 1);
+    let columns = 1 + usize::from(spreads_nulls && key.starts_with_null());
+    let list = order.prefix(last, columns);
+    let digest = Key::shard_digest(list.as_bytes(), spreads_nulls)?;
     let (start, end) = range.after(&order.key(last)).span();
-    let (start, end) = (start.max(key.clone()), end.min(key.past()));
-    let is_due = order.prefix(before, 1) == key && first.rows.heap_size() < MAX_PREFIX_BYTES / 8;
+    let (start, end) = (start.max(list.clone()), end.min(list.past()));
+    // A key is read to its end far more often than a whole index is, and each merge reads the other shards in vain.
+    let most_bytes = MAX_PREFIX_BYTES / if columns == 1 { 8 } else { 2 };
+    let is_due = order.prefix(before, columns) == list && first.rows.heap_size() < most_bytes;
     let (bounds, rows) = (Some(Box::new((start, end))), range.rows - first.rows.len());
-    is_due.then_some(Range { key, bounds, rows, ..*range })
+    is_due.then_some((digest, Range { key, bounds, rows, ..*range }))
 }
 
 /// The first rows of `range`, given the first of each of its parts.

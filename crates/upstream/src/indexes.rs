@@ -92,6 +92,9 @@ pub async fn refresh(term: &Term, connection: &mut Connection) -> Result<Vec<(Ar
 pub fn has_index(editor: &Editor, shape: &Shape, wanted: &UpstreamIndex) -> bool {
     const MODEL: &str = "weir_trial";
     let Some(namesake) = editor.index(shape, &wanted.name) else { return false };
+    if wanted.equates_nulls() && editor.draft().origin().state.spreads_nulls(&namesake) {
+        return false;
+    }
     let mut trial = editor.clone();
     trial.empty_tables.push(namesake.table);
     let _ = trial.run(&wanted.plain_definition(MODEL, shape));

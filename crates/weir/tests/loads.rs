@@ -408,3 +408,22 @@ fn short_lines_are_staged_if_their_defaults_or_generated_columns_are_long() -> R
     client.batch_execute("INSERT INTO docs VALUES ('more'); COMMIT")?;
     Ok(())
 }
+
+/// A replica looks for duplicates within a shard, so this index must not spread its NULLs.
+#[test]
+fn two_nulls_are_duplicates_where_they_are_not_distinct() -> Result<()> {
+    let cluster = Cluster::start(Options::new(env!("CARGO_BIN_EXE_weir")))?;
+    cluster.await_newest_format()?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute(
+        "CREATE TABLE t (id bigint PRIMARY KEY, a int UNIQUE NULLS NOT DISTINCT, name text UNIQUE)",
+    )?;
+    let nulls = |ids: Range<i64>| String::from_iter(ids.map(|id| format!("{id}\t\\N\t\\N\n")));
+    assert_eq!(copy(&mut client, 0..0, &nulls(1..3))?, "23505");
+    assert_eq!(copy(&mut client, 0..0, &(nulls(1..2) + "9\t9\t\\N\n"))?, "ok");
+    for id in 2..5 {
+        assert_eq!(copy(&mut client, 0..0, &nulls(id..id + 1))?, "23505");
+    }
+    assert_eq!(number(&mut client, "SELECT count(*) FROM t WHERE name IS NULL")?, 2);
+    Ok(())
+}

@@ -112,7 +112,8 @@ impl Editor {
         let twins =
             twins.filter(|it| it.implicit && it.columns == columns && it.reordered.is_empty());
         let (whole, narrow): (Vec<_>, Vec<_>) = twins.cloned().partition(|it| it.held.is_none());
-        let twin = whole.first().filter(|_| !unique).map(|it| Index::clone(it));
+        let twin = whole.first().filter(|it| !unique && self.may_adopt(it, clauses.equates_nulls));
+        let twin = twin.map(|it| Index::clone(it));
         let index = match twin
             .or_else(|| self.spare_index(table.id, &columns, &sieve, clauses.equates_nulls))
         {

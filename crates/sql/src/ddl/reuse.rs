@@ -45,6 +45,11 @@ impl Editor {
         }
     }
 
+    /// Whether an index that [`equates_nulls`](weir_plan::IndexClauses::equates_nulls) or not can have the storage of `other`.
+    pub(super) fn may_adopt(&self, other: &Index, equates_nulls: bool) -> bool {
+        !(equates_nulls && self.reuse.spread_indexes.contains(&other.storage()))
+    }
+
     /// A spare index of whole rows, by these `columns`, that has the rows which pass `sieve`.
     pub(super) fn spare_index(
         &self,
@@ -56,7 +61,7 @@ impl Editor {
         let fits = |it: &&Arc<Index>| {
             it.implicit
                 && self.reuse.spare_indexes.contains(&it.storage())
-                && !(equates_nulls && self.reuse.spread_indexes.contains(&it.storage()))
+                && self.may_adopt(it, equates_nulls)
                 && it.columns == columns
                 && it.reordered.is_empty()
                 && it.held.is_none()

@@ -118,6 +118,21 @@ fn the_rules_of_partitions_domains_and_expressions_come_too() {
 }
 
 #[test]
+fn so_does_a_key_whose_nulls_are_not_distinct() {
+    let mut pair = Pair::managing(
+        "CREATE TABLE t (id int PRIMARY KEY, a int UNIQUE NULLS NOT DISTINCT, b int); INSERT INTO t VALUES (1, NULL, 1)",
+    );
+    pair.here("CREATE INDEX namesake ON t (b)");
+    pair.there("CREATE UNIQUE INDEX namesake ON t (b) NULLS NOT DISTINCT");
+    pair.here("DROP SUBSCRIPTION site");
+    pair.assert_alike(&[
+        "INSERT INTO t VALUES (2, NULL, 2)",
+        "INSERT INTO t VALUES (3, 3, NULL)",
+        "INSERT INTO t VALUES (4, 4, NULL)",
+    ]);
+}
+
+#[test]
 fn it_is_refused_for_what_it_would_lose_until_that_is_given_up() {
     let mut pair = Pair::apart(
         small(),
