@@ -480,7 +480,8 @@ impl Server {
 /// Whether a request is likely to read only a few rows.
 fn are_small(priority: Priority, questions: &[Question]) -> bool {
     let is_small = |(lookup, resume): &Question| match &lookup.target {
-        Target::Key(_) | Target::Within(..) => resume.is_none(),
+        Target::Key(_) => resume.is_none(),
+        Target::Within(_, key) => resume.is_none() && *key != weir_types::Key::null(),
         Target::Range(_, range) => !range.key.is_empty(),
         Target::Shard(_) => false,
     };

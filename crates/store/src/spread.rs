@@ -110,6 +110,8 @@ impl Assembly {
     /// Takes in the answers to its questions, up to the first that is not the end of its source.
     fn take_in(&mut self, answers: Vec<Page>) {
         let (asked, selection) = (answers.len(), &self.lookup.selection);
+        // The end of a long source may be short.
+        let most_times = if self.resume.is_some() { 1 } else { GROWTH };
         for Page { found, resume, scanned, .. } in answers {
             selection.merge(&mut self.page.found, found);
             self.page.scanned += scanned;
@@ -130,7 +132,7 @@ impl Assembly {
         // The next sources are taken to be like those so far.
         let times_by_rows = (PAGE_ROWS / self.page.scanned.max(1)) as usize;
         let times = times_by_rows.min(PAGE_BYTES / self.page.heap_size().max(1));
-        self.at_once = asked * times.clamp(1, GROWTH);
+        self.at_once = asked * times.clamp(1, most_times);
     }
 
     fn finish(self) -> Page {

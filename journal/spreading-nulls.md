@@ -1,0 +1,45 @@
+# Spreading NULL over all shards
+
+An index was sharded by its first column alone. Two in five of the site's comments have no parent, so one shard held those in two indexes. It was the last to be [copied](copying-a-large-shard.md) and to be backfilled in every [full run](where-the-time-goes.md), and its three disks were the fullest.
+
+The site at 10,000 accounts has NULL first in eight indexes. Weir made them all for views, and no read of the site asks for the NULL key.
+
+## Options
+
+| Option | |
+|---|---|
+| Leave NULL out of the indexes that Weir makes | It would save their bytes too. But a view's NULL key, and a whole read of a materialization, would need another plan. Declared indexes would gain nothing. Argued |
+| Spread it, and tell the planner and the upqueries | About thirty files assume that a key has one shard, and several of those assumptions are in no type: a group is whole when its lookup ends, a shard's share of an upquery has whole lists. A parameter may be NULL, so every plan would pay. Argued |
+| Spread it, and merge every read of it in order | The reader would get each row and apply the selection itself, so a count would send 80,000 rows where it sends 32 groups. Argued |
+| **Spread it, and read its parts one after another** | Chosen (`store/src/spread.rs`) |
+
+The last works because no reader of pages needs the index's order. They need rows that share leading columns to come together, and a hash of the second column keeps that. So the store's client can show the old picture: the NULL key is one list, and belongs to the shard of NULL. The planner, the upqueries and the conflict check did not change. A replica refuses a plain lookup of such a key, so a path that went around the client would fail, and not give a part for the whole.
+
+Ordered reads use the merge that a range with no key already had. A key of NULL and a second column is still one lookup.
+
+## Who remembers it
+
+A field of the index was the first plan. But an index's definition is copied in some twenty places, by loads, rewrites, restores and migrations that step back. One copy with the wrong flag over old rows would give wrong answers, silently.
+So the cluster's state has the set of spread *storages*, and decides when the log first sees one (`cluster/src/spread.rs`). DDL and backups know nothing of it, and a restore spreads what it makes.
+
+A column that is `NOT NULL` then is not spread, which keeps scans of most indexes as they were. Nor is an index with `NULLS NOT DISTINCT`, since a load looks for duplicates within one shard.
+That was the trap: three paths give that clause to storage that exists. They are a spare index, an implicit twin, and the cutover from PostgreSQL. Each now makes a new index, and a migration that tried anyway would be refused.
+
+No segment holds a spread NULL. A cell caches its head, as for any key that is not resident.
+
+## Measured
+
+The site at 10,000 accounts on 12 workers, with 64 shards. The figures are the bytes of keys and values in each shard, over the mean:
+
+| | Median | Second largest | Largest |
+|---|--:|--:|--:|
+| Before | 0.95 | 1.89 | 3.25 |
+| After | 0.98 | 1.38 | 1.90 |
+
+What is left is the most voted story, and some ten indexes whose first column has under five common values.
+
+COSTS
+
+## Tests
+
+The store's model runs with most rows NULL, through splits and random faults. The scene `mostly-null` compares seventeen reads with the same reads of a plain copy, and catches each of seven planted bugs. The fuzzer makes most values NULL from seed 1,000,000,000.
