@@ -38,7 +38,16 @@ The site at 10,000 accounts on 12 workers, with 64 shards. The figures are the b
 
 What is left is the most voted story, and some ten indexes whose first column has under five common values.
 
-COSTS
+A table of 200,000 rows, of which 80,000 have no parent, on 32 shards:
+
+| A read of the NULL key | Lookups before | After |
+|---|--:|--:|
+| Its first page, cold | 1 | 32 |
+| The same 200 times, with an insert before each | 0 | 0 |
+| With the second column | 1 | 1 |
+| All its rows in order | 29 | about 1,000 |
+
+So a cold read of the NULL key costs what one with no key does, and needs every shard to be up.
 
 ## Tests
 
