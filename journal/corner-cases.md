@@ -36,7 +36,7 @@ All of this is true of release 0.4. The headings are the manual's pages.
 ## Transactions
 
 - A serializable transaction may look at the schema, as through `pg_tables` or `to_regclass`, and then move its snapshot past a migration. Its commit then needs all the rows that it read to be unchanged since that look.
-- A cursor that locks rows as they are fetched finds them by their primary keys. So it skips a row whose key has changed, and returns a row that has taken over a key. At `SERIALIZABLE` it gets `40001` for a row whose place in its order has changed.
+- A cursor that locks rows as they are fetched finds them by their primary keys. So it skips a row whose key has changed, and returns a row that has taken over a key ([since fixed](bugs/19.8-cursor-gives-a-later-row.md)). At `SERIALIZABLE` it gets `40001` for a row whose place in its order has changed.
 - New keys and their parents are locked one by one up to 262,144, or as many as the voters have room for. Past that, `READ COMMITTED` locks the table unless that would deadlock. Otherwise the keys go without locks, and the commit gets `40001` if another transaction has taken one.
 - `SKIP LOCKED` that does not fill its `LIMIT` has also seen that there are no more rows. A transaction that has taken some jobs still commits if others are added meanwhile, as if it had skipped those, unless another writer has read or searched for what it writes.
 

@@ -8,6 +8,7 @@ use weir_format::Version;
 use weir_net::Address;
 use weir_plan::{
     Catalog, Changes, Edit, LockStrength, NamespaceId, Read, Redo, Relations, SubscriptionId,
+    Succession,
 };
 use weir_types::{Change, Error, IndexId, Key, PackedRow, Position, SequenceId, TableId};
 
@@ -32,6 +33,9 @@ pub struct Entry {
     pub ids: Vec<CommitRequestId>,
     /// What those have sent by `NOTIFY`, in order.
     pub notifications: Vec<Notification>,
+    /// The rows that those have replaced, or given other primary keys.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub successions: Vec<Succession>,
 }
 
 /// A message to all sessions that listen to a channel.
@@ -165,6 +169,9 @@ pub struct CommitRequest {
     /// Its weak locks on relations, which must not have lapsed.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub weak_locks: Option<crate::WeakLocks>,
+    /// The rows that it has replaced, or given other primary keys. The leader only passes them on.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub successions: Vec<Succession>,
 }
 
 impl CommitRequest {
@@ -188,6 +195,7 @@ impl CommitRequest {
             holder: None,
             searches: vec![],
             weak_locks: None,
+            successions: vec![],
         }
     }
 
@@ -231,6 +239,7 @@ impl CommitRequest {
             reads: _,
             searches: _,
             weak_locks: _,
+            successions: _,
             confirmed: _,
             reads_any_schema: _,
             relations: _,

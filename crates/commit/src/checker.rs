@@ -270,6 +270,7 @@ impl Batch<'_> {
         self.checker.state = state;
         self.entry.commands.append(&mut commit_request.commands);
         self.entry.notifications.append(&mut commit_request.notifications);
+        self.entry.successions.append(&mut commit_request.successions);
         self.changes.append(&mut commit_request.changes);
         self.hints.extend_from_slice(&commit_request.hints);
         Ok(())

@@ -44,6 +44,7 @@ mod step;
 mod subplans;
 mod transaction;
 mod violation;
+mod whereabouts;
 mod write;
 
 pub use crate::planner::query::{QueryPlan, Wanted};
@@ -67,4 +68,5 @@ pub use snapshot::{Page, Snapshot};
 pub use transaction::{RowStream, Savepoint, Transaction, Written, arrays_of};
 pub use violation::{duplicate, orphan};
 pub use weir_types::{Budget, Lease};
+pub use whereabouts::Whereabouts;
 pub use write::parts::{Part, Parts, is_too_many_rows};

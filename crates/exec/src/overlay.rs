@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use itertools::{Either, Itertools};
-use weir_plan::{Catalog, Index, Table};
-use weir_types::{Change, IndexId, Key, Row, TableId, Value};
+use weir_plan::{Catalog, Index, Succession, Table};
+use weir_types::{Change, IndexId, Key, PackedRow, Row, TableId, Value};
 
 /// A primary key of a table.
 pub(crate) type RowId = (TableId, Key);
@@ -20,7 +20,13 @@ pub(crate) struct Version {
     pub nth: u32,
     /// Whether a write has deleted the row or changed one of its keys, whatever later ones have put in its place.
     pub has_lost_key: bool,
+    /// Where `after` has come from, unless it is `before` updated, or is inserted where there was no row.
+    pub arrival: Option<Box<Arrival>>,
 }
+
+/// The primary key that a row had in the snapshot, unless the transaction has inserted it.
+#[derive(Clone, Debug)]
+pub(crate) struct Arrival(pub Option<Key>);
 
 impl Version {
     /// Fits its rows, which are of `table`, to the catalog `new`.
@@ -70,6 +76,15 @@ impl Overlay {
 
     pub fn get(&self, id: &RowId) -> Option<&Version> {
         self.versions.get(id)
+    }
+
+    /// The primary key in the snapshot of the row that now has this one, unless the transaction has inserted it.
+    pub fn origin(&self, id: RowId) -> Option<Key> {
+        match self.versions.get(&id) {
+            Some(Version { arrival: Some(arrival), .. }) => arrival.0.clone(),
+            Some(Version { before: None, .. }) => None,
+            _ => Some(id.1),
+        }
     }
 
     /// Whether the snapshot's `row` has been replaced or deleted.
@@ -163,6 +178,16 @@ impl Overlay {
             Some(Change { table: table.id, before, after })
         };
         self.versions.iter().filter_map(change).collect()
+    }
+
+    /// What those changes do not tell.
+    pub fn successions(&self, catalog: &Catalog) -> impl Iterator<Item = Succession> {
+        self.versions.iter().filter_map(|(&(table, _), version)| {
+            let (arrival, row) = (version.arrival.as_ref()?, version.after.as_ref()?);
+            let columns = catalog.primary_key(catalog.table(table)?).columns.iter();
+            let key = PackedRow::pack(&Vec::from_iter(columns.map(|&it| row[it].clone())));
+            Some(Succession { table, key, from: arrival.0.clone() })
+        })
     }
 }
 

@@ -2,19 +2,19 @@
 //!
 //! `DECLARE` lists its rows, and locks none. Each `FETCH` is a run of its statement that takes the next free ones. As in
 //! PostgreSQL, a row is given as it is by then, and is left out if it no longer qualifies or its own transaction has changed it.
+//! It is looked up by the primary key that it [has by then](Whereabouts).
 //!
-//! Any other cursor locks all its rows at once. One that may skip no row could not follow a row whose key has changed,
-//! and a join would have to read its other tables at the old snapshot.
+//! Any other cursor locks all its rows at once. A join would have to read its other tables at the old snapshot.
 
 use std::sync::Arc;
 
 use weir_expr::{Context, Expr};
 use weir_plan::{LockTarget, LockingQuery, Plan};
-use weir_types::{Error, HashMap, HashSet, Lease, Result, Row, SqlState};
+use weir_types::{Error, HashMap, HashSet, Lease, Position, Result, Row, SqlState};
 
 use crate::scope::Scope;
 use crate::skip_locked::{MAX_CANDIDATES, SPARE_CANDIDATES, with_keys_of};
-use crate::{Savepoint, Transaction};
+use crate::{Savepoint, Transaction, Whereabouts};
 
 /// How far such a cursor has come.
 #[derive(Clone)]
@@ -25,8 +25,17 @@ pub struct SkippingCursor {
 
 struct List {
     rows: Vec<Row>,
+    whereabouts: Arc<Whereabouts>,
     declared: Savepoint,
     _lease: Lease,
+}
+
+impl List {
+    /// The values of the primary key that the row in a `place` has `at` a position, unless it is gone.
+    fn key(&self, place: usize, at: Position, target: &LockTarget) -> Option<Row> {
+        let first = || target.key.iter().map(|&column| self.rows[place][column].clone()).collect();
+        self.whereabouts.key(place, at, first)
+    }
 }
 
 /// The part that the running statement has in a cursor. Each of its runs starts `from` the same place.
@@ -72,28 +81,32 @@ impl Transaction {
         let SkippingCursor { list, mut passed } = match from.clone() {
             Some(cursor) => cursor,
             None => SkippingCursor {
-                list: self.list(&scope, locking, context).await?.into(),
+                list: self.list(&scope, (locking, target), context).await?.into(),
                 passed: 0,
             },
         };
+        let at = self.scope.shared.snapshot.trace(&list.whereabouts).await?;
+        let columns = Vec::from_iter(0..target.key.len());
         while picked.len() < count && passed < list.rows.len() {
-            let (missing, rest) = (count - picked.len(), &list.rows[passed..]);
+            let missing = count - picked.len();
             let length = missing.saturating_add(SPARE_CANDIDATES).min(MAX_CANDIDATES);
-            let window = &rest[..rest.len().min(length)];
-            let plan = with_keys_of(locking.query.plan.clone(), &target.key, (window, &target.key));
+            let window = passed..list.rows.len().min(passed + length);
+            let left = window.clone().filter_map(|it| Some((it, list.key(it, at, target)?)));
+            let (places, keys): (Vec<_>, Vec<_>) = left.unzip();
+            let plan = with_keys_of(locking.query.plan.clone(), &target.key, (&keys, &columns));
             let mut lease = scope.shared.budget.lease();
             let found =
                 scope.plan(&plan, &[], context).await?.evaluate().collect(&mut lease).await?;
             let found = found.into_iter().filter(|row| !self.has_changed(row, target, &list));
             let mut found = HashMap::from_iter(found.map(|row| (row.key(&target.key), row)));
             let current =
-                |(place, row): (usize, &Row)| Some((place, found.remove(&row.key(&target.key))?));
+                |(place, key): (usize, Row)| Some((place, found.remove(&key.key(&columns))?));
             let (places, rows): (Vec<_>, Vec<_>) =
-                window.iter().enumerate().filter_map(current).unzip();
+                places.into_iter().zip(keys).filter_map(current).unzip();
             let taken = self.lock_free(&rows, &[target], missing).await?;
-            passed += taken.get(missing - 1).map_or(window.len(), |&last| places[last] + 1);
+            passed = taken.get(missing - 1).map_or(window.end, |&last| places[last] + 1);
             let has_moved = |&at: &usize| {
-                let (listed, row) = (&window[places[at]], &rows[at]);
+                let (listed, row) = (&list.rows[places[at]], &rows[at]);
                 locking.query.order.iter().any(|key| listed[key.column] != row[key.column])
             };
             // No one snapshot would give it at this place in the order.
@@ -105,7 +118,7 @@ impl Transaction {
         self.record_picked(&locking.query.plan, target, &picked, context).await?;
         let has_ended = picked.len() < count;
         if has_ended && self.records_queries {
-            self.record_end(&list, (locking, target), context).await?;
+            self.record_end((&list, at), (locking, target), context).await?;
         }
         let to = (!has_ended).then_some(SkippingCursor { list, passed });
         self.fetch.as_mut().expect("it has begun").to = to;
@@ -115,13 +128,31 @@ impl Transaction {
     async fn list(
         &self,
         scope: &Scope,
-        locking: &LockingQuery,
+        (locking, target): (&LockingQuery, &LockTarget),
         context: &Context<'_>,
     ) -> Result<List> {
+        let (rows, lease) = self.candidates(scope, locking, context).await?;
+        let table = scope.catalog.table(target.table).expect("it is locked").clone();
+        let primary = scope.catalog.primary_key(&table).columns.clone();
+        let keys = rows.iter().map(|row| row.key(&target.key));
+        let whereabouts = Whereabouts::new((table, primary), keys, scope.shared.budget.lease())?;
+        Ok(List {
+            rows,
+            whereabouts: whereabouts.into(),
+            declared: self.savepoint(),
+            _lease: lease,
+        })
+    }
+
+    async fn candidates(
+        &self,
+        scope: &Scope,
+        locking: &LockingQuery,
+        context: &Context<'_>,
+    ) -> Result<(Vec<Row>, Lease)> {
         let planned = self.plan_locking(scope, locking, None, context).await?;
         let mut lease = scope.shared.budget.lease();
-        let rows = planned.evaluate().collect(&mut lease).await?;
-        Ok(List { rows, declared: self.savepoint(), _lease: lease })
+        Ok((planned.evaluate().collect(&mut lease).await?, lease))
     }
 
     /// Whether the transaction has itself written `row` since it made `list`.
@@ -132,16 +163,18 @@ impl Transaction {
     /// Records that there are no rows but those of `list`. That must hold at the present snapshot, which may be a later one.
     async fn record_end(
         &self,
-        list: &List,
+        (list, at): (&List, Position),
         (locking, target): (&LockingQuery, &LockTarget),
         context: &Context<'_>,
     ) -> Result<()> {
         let scope = self.scope_apart();
-        let listed = HashSet::from_iter(list.rows.iter().map(|row| row.key(&target.key)));
+        let columns = Vec::from_iter(0..target.key.len());
+        let keys = (0..list.rows.len()).filter_map(|place| list.key(place, at, target));
+        let listed = HashSet::from_iter(keys.map(|key| key.key(&columns)));
         let is_new = |row: &Row| {
             !listed.contains(&row.key(&target.key)) && !self.has_changed(row, target, list)
         };
-        if self.list(&scope, locking, context).await?.rows.iter().any(is_new) {
+        if self.candidates(&scope, locking, context).await?.0.iter().any(is_new) {
             return Err(concurrent_update());
         }
         self.record_apart(&scope, Some(target.table));

@@ -1,9 +1,11 @@
 //! All that the executor needs from the rest of the system.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use weir_plan::{Catalog, Found, Heads, Lent, Lookup, Prefix, Range};
-use weir_types::{Error, Result, Row, SequenceId};
+use weir_types::{Error, Position, Result, Row, SequenceId};
 
 /// The database at one position, and the sources of values that belong to no position.
 #[async_trait]
@@ -74,6 +76,11 @@ pub trait Snapshot: Send + Sync {
     /// The next `count` values of a sequence. Those after its last are `None`.
     async fn draw(&self, _sequence: SequenceId, _count: usize) -> Result<Vec<Option<i64>>> {
         Err(Error::unsupported("nextval in this place"))
+    }
+
+    /// Tells `rows` what has become of them by its position, and gives that. If they have yet to begin, they were read here.
+    async fn trace(&self, _rows: &Arc<crate::Whereabouts>) -> Result<Position> {
+        Err(crate::needs_locks())
     }
 
     /// Sixty-four random bits.

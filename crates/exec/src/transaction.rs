@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use weir_expr::Context;
-use weir_plan::{Catalog, Query, Read, Redo, Sequence, SequenceState};
-use weir_types::{Change, Lease, Result, Row, SequenceId, TableId, Value};
+use weir_plan::{Catalog, Query, Read, Redo, Sequence, SequenceState, Succession};
+use weir_types::{Change, Key, Lease, Result, Row, SequenceId, TableId, Value};
 
 use crate::deferral::{Modes, Suspects};
-use crate::overlay::{RowId, Version, entry_bytes, fit};
+use crate::overlay::{Arrival, RowId, Version, entry_bytes, fit};
 use crate::scope::{Scope, Shared};
 use crate::{Budget, LastValues, PlanCache, Planned, Program, Snapshot};
 
@@ -394,13 +394,18 @@ impl Transaction {
         (self.reads_to_validate(), self.scope.overlay.changes(&self.scope.catalog))
     }
 
+    /// The rows that it has replaced, or given other primary keys.
+    pub fn successions(&self) -> impl Iterator<Item = Succession> {
+        self.scope.overlay.successions(&self.scope.catalog)
+    }
+
     /// Makes `after` the row with this primary key, which is now `current`. The write `loses_key` if it is a
-    /// delete, or changes a key that could be referred to.
+    /// delete, or changes a key that could be referred to. The new row has that [`origin`](crate::overlay::Overlay::origin).
     pub(crate) fn put(
         &mut self,
         id: RowId,
         current: Option<&Row>,
-        after: Option<Row>,
+        (after, origin): (Option<Row>, Option<Key>),
         loses_key: bool,
     ) -> Result<()> {
         let Scope { catalog, overlay, .. } = &mut self.scope;
@@ -412,11 +417,16 @@ impl Transaction {
         let earlier = overlay.get(&id);
         let before = earlier.map_or(current, |version| version.before.as_ref()).cloned();
         let has_lost_key = loses_key || earlier.is_some_and(|version| version.has_lost_key);
+        let is_in_place = origin.as_ref() == before.as_ref().map(|_| &id.1);
+        let arrival = (after.is_some() && !is_in_place).then(|| Box::new(Arrival(origin)));
+        if let Some(Arrival(from)) = arrival.as_deref() {
+            self.lease.grow(size_of::<Arrival>() + from.as_ref().map_or(0, Key::heap_size))?;
+        }
         let nth = u32::try_from(self.undo.len()).expect("no budget has room for so many writes");
         let replaced = Arc::make_mut(overlay).set(
             catalog,
             id.clone(),
-            Some(Version { before, after, nth, has_lost_key }),
+            Some(Version { before, after, nth, has_lost_key, arrival }),
         );
         self.undo.push((id, replaced));
         Ok(())

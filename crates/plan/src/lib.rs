@@ -42,6 +42,7 @@ mod row_lock;
 mod sequence;
 mod shared_map;
 mod sieve;
+mod succession;
 mod system;
 mod table;
 mod table_function;
@@ -90,6 +91,7 @@ pub use row_lock::{KeyLock, KeyLockKind, LockStrength, LockTarget, LockingQuery,
 pub use sequence::{Restart, Sequence, SequenceState};
 pub use shared_map::SharedMap;
 pub use sieve::Sieve;
+pub use succession::Succession;
 pub use system::{SystemRead, is_system_table};
 pub use table::{Check, ForeignKey, OnCommit, ReferentialAction, Table, Timing};
 pub use table_function::{TableFunction, TableFunctionKind};

@@ -39,6 +39,7 @@ pub mod size;
 pub mod statement;
 #[doc(hidden)]
 pub mod testing;
+pub mod whereabouts;
 pub mod workspace;
 pub mod writes;
 

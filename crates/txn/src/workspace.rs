@@ -26,6 +26,7 @@ use crate::outcome::{LockedSource, Outcome, Rows, Tag};
 use crate::pins::Pin;
 use crate::prefetch::Prefetcher;
 use crate::statement::Binding;
+use crate::whereabouts::has_successions;
 use crate::writes::{Job, verb};
 
 /// What a workspace is for, which decides how soon a busy shard gets to it.
@@ -361,6 +362,10 @@ impl Workspace {
             earlier_reads,
             indexes,
             unchanged: self.transaction.locks_without_changes(),
+            successions: match has_successions(&self.worker().stream().head()) {
+                true => self.transaction.successions().collect(),
+                false => Vec::new(),
+            },
             ..self.snapshot.commit_request()
         }
     }

@@ -200,12 +200,22 @@ impl<'a> Writer<'a> {
             // PostgreSQL puts a row that it writes behind the others, and that is the order of their events.
             edits.sort_by_key(|edit| edit.rewrites);
         }
-        let shared = self.transaction.scope.shared.clone();
+        let (shared, mut origins) = (self.transaction.scope.shared.clone(), Vec::new());
         if edits.iter().any(|edit| edit.old.is_some()) {
+            for (at, edit) in edits.iter().enumerate() {
+                let old = edit.old.as_ref().filter(|_| edit.new.is_some());
+                origins.push(old.and_then(|old| self.transaction.scope.overlay.origin(id(old))));
+                pace(at).await;
+            }
             let vacate = |at: usize| {
                 let Some(old) = &edits[at].old else { return Ok(()) };
                 match leaves(&edits[at])? {
-                    true => self.transaction.put(id(old), Some(old), None, loses_key(&edits[at])),
+                    true => self.transaction.put(
+                        id(old),
+                        Some(old),
+                        (None, None),
+                        loses_key(&edits[at]),
+                    ),
                     false => Ok(()),
                 }
             };
@@ -236,7 +246,8 @@ impl<'a> Writer<'a> {
             let current = if is_vacated { None } else { edit.old.as_ref() };
             // The search for a holder may have been cut short.
             fuel::spend(0)?;
-            self.transaction.put(id(new), current, Some(new.clone()), loses_key(edit))
+            let origin = origins.get_mut(at).and_then(Option::take);
+            self.transaction.put(id(new), current, (Some(new.clone()), origin), loses_key(edit))
         };
         shared.for_each(0..edits.len(), occupy).await?;
         Ok(edits)

@@ -13,7 +13,6 @@ use futures::{StreamExt, future::join_all};
 use tokio::time::sleep;
 use weir_cluster::{ClusterState, Entry, Term};
 use weir_net::Address;
-use weir_plan::Changes;
 use weir_types::Position;
 
 use super::detour::Detour;
@@ -110,12 +109,16 @@ impl Shared {
             && !replies.iter().any(|it| matches!(it, Fetched::Start { .. }))
     }
 
-    /// The changes of one batch of the entries after a past `position`: from the window, or else from a voter that still has them.
-    pub(super) async fn changes_after(&self, position: Position) -> Option<Vec<Changes>> {
+    /// A `part` of each of one batch of the entries after a past `position`: from the window, or else from a voter that still has them.
+    pub(super) async fn parts_after<T>(
+        &self,
+        position: Position,
+        part: fn(&Entry) -> T,
+    ) -> Option<Vec<T>> {
         let head = self.window.head();
         let after = head.state.lineage.stamp_at(position).filter(|_| position < head.position)?;
         if let Ok(steps) = self.window.after(position).await {
-            return Some(steps.iter().map(|step| step.entry.changes.clone()).collect());
+            return Some(steps.iter().map(|step| part(&step.entry)).collect());
         }
         let voters = self.route.lock().voters();
         for voter in &voters {
@@ -129,7 +132,7 @@ impl Shared {
                 move || entries.iter().map(|it| it.decode::<Entry>()).collect::<Option<Vec<_>>>();
             let entries = process(&self.host, bytes, decode).await?;
             if !entries.is_empty() {
-                return Some(entries.into_iter().map(|entry| entry.changes).collect());
+                return Some(entries.iter().map(part).collect());
             }
         }
         None

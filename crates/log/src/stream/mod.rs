@@ -389,7 +389,15 @@ impl Stream {
 
     /// The changes of some entries after a past `position`, at least one, unless the log has let go of those.
     pub async fn changes_after(&self, position: Position) -> Option<Vec<weir_plan::Changes>> {
-        self.0.changes_after(position).await
+        self.0.parts_after(position, |entry| entry.changes.clone()).await
+    }
+
+    /// The same, each with its successions.
+    pub async fn successions_after(
+        &self,
+        position: Position,
+    ) -> Option<Vec<(weir_plan::Changes, Vec<weir_plan::Succession>)>> {
+        self.0.parts_after(position, |it| (it.changes.clone(), it.successions.clone())).await
     }
 
     /// Waits until every worker has received the committed `position`, or could no longer serve a

@@ -50,15 +50,18 @@ impl Step {
         Stamp { term: self.state.lineage.term(), position: self.position }
     }
 
-    /// The same step, but without its notifications, or its changes unless those are few. It is for whoever may keep it long, as an
-    /// open transaction does its snapshot.
+    /// The same step, but without its notifications and successions, or its changes unless those are few. It is for whoever may keep it
+    /// long, as an open transaction does its snapshot.
     pub fn outline(self: &Arc<Self>) -> Arc<Step> {
         let Step {
             position,
-            entry: Entry { time, commands, changes, hints, ids, notifications },
+            entry: Entry { time, commands, changes, hints, ids, notifications, successions },
             state,
         } = &**self;
-        if hints.len() + changes.size() <= OUTLINE_BYTES && notifications.is_empty() {
+        if hints.len() + changes.size() <= OUTLINE_BYTES
+            && notifications.is_empty()
+            && successions.is_empty()
+        {
             return self.clone();
         }
         let (time, commands, ids) = (*time, commands.clone(), ids.clone());
@@ -83,7 +86,8 @@ pub(super) struct Slot {
 
 impl Slot {
     fn bytes(&self) -> usize {
-        let changes = self.step.entry.changes.len() * CHANGE_OVERHEAD_BYTES;
+        let Entry { changes, successions, .. } = &self.step.entry;
+        let changes = changes.len() * CHANGE_OVERHEAD_BYTES + size_of_val(&successions[..]);
         let state = self.step.state.bytes_added_by(&self.step.entry);
         self.encoded.size() * EXPANSION + changes + state + STEP_OVERHEAD_BYTES
     }

@@ -180,7 +180,8 @@ impl Session {
             Err(error) if is_too_large(error) => Some(error.clone()),
             Ok(Outcome::Done(tag)) if tag.count >= Some(MIN_MEASURED_ROWS) => {
                 let (reads, changes) = transaction.finish();
-                let bytes = submitted_bytes(&changes, &reads);
+                let successions: usize = transaction.successions().map(|it| it.size()).sum();
+                let bytes = submitted_bytes(&changes, &reads) + successions;
                 let size = CommitRequestSize { bytes, rows: changes.len(), reads: reads.len() };
                 size.check(&self.worker.stream().head().state.placement).err()
             }

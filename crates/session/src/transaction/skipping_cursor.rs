@@ -6,6 +6,7 @@ use weir_exec::SkippingCursor;
 use weir_plan::Catalog;
 use weir_txn::outcome::{Outcome, Rows};
 use weir_txn::statement::{Binding, Prepared};
+use weir_txn::whereabouts::has_successions;
 use weir_types::{Error, Result, SqlState, TableId, Type, Value};
 
 use crate::{Company, Input, Session};
@@ -39,7 +40,9 @@ impl Session {
             return Ok((self.query(query, params, false, Company::Alone).await?, None));
         }
         self.ensure_snapshot().await?;
-        self.data().workspace.transaction.begin_fetch(None, 0);
+        if has_successions(self.data().workspace.step()) {
+            self.data().workspace.transaction.begin_fetch(None, 0);
+        }
         let rows = self.query(query, params, false, Company::Alone).await;
         let cursor = self.data().workspace.transaction.end_fetch();
         Ok((rows?, cursor))

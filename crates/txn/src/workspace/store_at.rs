@@ -6,11 +6,11 @@ use std::sync::{Arc, OnceLock};
 use async_trait::async_trait;
 use bytes::Bytes;
 use weir_cluster::CommitRequest;
-use weir_exec::{Materializations, Page, Snapshot, Sources};
+use weir_exec::{Materializations, Page, Snapshot, Sources, Whereabouts};
 use weir_log::Step;
 use weir_plan::{Catalog, Lookup, Prefix, Range, Target};
 use weir_store::Priority;
-use weir_types::{Result, Row, SequenceId};
+use weir_types::{Position, Result, Row, SequenceId};
 
 use super::Purpose;
 use crate::Gateway;
@@ -188,6 +188,11 @@ impl Snapshot for StoreAt {
 
     async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<Option<i64>>> {
         self.worker.draw_values(sequence, count).await
+    }
+
+    async fn trace(&self, rows: &Arc<Whereabouts>) -> Result<Position> {
+        let at = self.step.position;
+        crate::whereabouts::trace(self.worker.stream(), rows, at).await.map(|()| at)
     }
 
     fn clock(&self) -> i64 {

@@ -70,3 +70,62 @@ fn a_fetch_is_refused_if_a_changed_row_would_give_way_to_others() {
     };
     on_weir(&[READ_COMMITTED, SERIALIZABLE], &queries.map(script).join("\n\n"));
 }
+
+#[test]
+fn a_cursor_that_skips_knows_its_rows_whatever_becomes_of_their_keys() {
+    let start = declare("SELECT id, name FROM t ORDER BY id FOR UPDATE SKIP LOCKED") + "; FETCH c";
+    let cases = [
+        ("DELETE FROM t WHERE id = 2\nb: INSERT INTO t VALUES (2, 0, 'later')", "(3, three)"),
+        ("DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (2, 0, 'later')", "(3, three)"),
+        ("DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (2, 0, 'two')", "(3, three)"),
+        ("DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (7, 0, 'two')", "(3, three)"),
+        ("UPDATE t SET id = 7, name = 'seven' WHERE id = 2", "(7, seven) (3, three)"),
+        (
+            "UPDATE t SET id = 7 WHERE id = 2\nb: UPDATE t SET id = 0 WHERE id = 7",
+            "(0, two) (3, three)",
+        ),
+        (
+            "UPDATE t SET id = 7 WHERE id = 2; UPDATE t SET id = 2 WHERE id = 7",
+            "(2, two) (3, three)",
+        ),
+        (
+            "UPDATE t SET id = 7 WHERE id = 2; INSERT INTO t VALUES (2, 0, 'later')",
+            "(7, two) (3, three)",
+        ),
+        (
+            "UPDATE t SET id = 7 WHERE id = 2\nb: DELETE FROM t WHERE id = 7; INSERT INTO t VALUES (7)",
+            "(3, three)",
+        ),
+        ("DELETE FROM t WHERE id = 2; UPDATE t SET id = 2 WHERE id = 3", "(2, three)"),
+        (
+            "UPDATE t SET id = -id WHERE id > 1; UPDATE t SET id = 5 + id WHERE id < 0",
+            "(3, two) (2, three)",
+        ),
+        ("INSERT INTO t VALUES (2) ON CONFLICT (id) DO UPDATE SET id = 7", "(7, two) (3, three)"),
+        ("UPDATE t SET name = 'other' WHERE id = 2", "(2, other) (3, three)"),
+        (
+            "BEGIN; SAVEPOINT s; DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (2); ROLLBACK TO s; \
+             UPDATE t SET n = 1 WHERE id = 2; COMMIT",
+            "(2, two) (3, three)",
+        ),
+    ];
+    let scripts =
+        cases.map(|(rival, rest)| format!("{start}\nb: {rival}\na: FETCH ALL c => {rest}"));
+    like_postgresql(&[READ_COMMITTED], &scripts.join("\n\n"));
+}
+
+#[test]
+fn a_serializable_cursor_that_skips_takes_no_later_row_for_one_of_its_own() {
+    let start = declare("SELECT id, name FROM t ORDER BY name FOR UPDATE SKIP LOCKED");
+    on_weir(
+        &[SERIALIZABLE],
+        &format!(
+            "{start}
+             b: DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 7, 'one')
+             b: UPDATE t SET id = 7 WHERE id = 3
+             a: FETCH c  => (7, three)
+             a: FETCH c  => (2, two)
+             a: FETCH c  => 40001"
+        ),
+    );
+}
