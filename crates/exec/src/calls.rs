@@ -118,7 +118,7 @@ impl Scope {
             return Err(unanswered());
         };
         let answer = taken.push_mut(answers.remove(at));
-        answer.drawn.iter().for_each(|drawn| self.set_drawn(drawn));
+        answer.drawn.iter().for_each(|drawn| self.follow_subplan(drawn));
         Ok(answer.value.clone())
     }
 

@@ -47,6 +47,8 @@ pub(crate) struct Drawn(SavedValues, BTreeMap<(SequenceId, Option<Restart>), Seq
 
 enum Taken {
     Random(u64),
+    /// The draws of a subplan, with how this session's sequences were before them.
+    Subplan(LastValues, Box<Drawn>),
     Draw {
         id: SequenceId,
         value: i64,
@@ -212,6 +214,10 @@ impl Stock {
         for taken in self.taken.drain(..).rev() {
             match taken {
                 Taken::Random(number) => self.randoms.push(number),
+                Taken::Subplan(session, before) => {
+                    session.restore(&before.0);
+                    self.private = before.1;
+                }
                 Taken::Draw { id, value: drawn, private, session, before: (value, sequence) } => {
                     match private {
                         None => self.draws.entry(id).or_default().push_front(Some(drawn)),
@@ -283,7 +289,14 @@ impl Scope {
         Drawn(self.last_values.save(), self.shared.stock.lock().private.clone())
     }
 
-    pub fn set_drawn(&self, Drawn(last_values, private): &Drawn) {
+    /// Has the present row go on from how a subplan has left the sequences. That is put back with its own draws.
+    pub fn follow_subplan(&self, drawn: &Drawn) {
+        let before = Taken::Subplan(self.last_values.clone(), Box::new(self.drawn()));
+        self.note(&mut self.shared.stock.lock(), before);
+        self.set_drawn(drawn);
+    }
+
+    fn set_drawn(&self, Drawn(last_values, private): &Drawn) {
         self.last_values.restore(last_values);
         self.shared.stock.lock().private.clone_from(private);
     }
@@ -303,7 +316,7 @@ impl Scope {
     }
 
     /// Runs `work` as if a row that was [undone](Self::undo_row) had gone on to it, so that its draws follow that
-    /// row's. Gives how it has left the sequences, for the row to [go on from](Self::set_drawn).
+    /// row's. Gives how it has left the sequences, for the row to [go on from](Self::follow_subplan).
     pub async fn within_row<T>(
         &self,
         Interrupted(reached, sequences): Interrupted,
@@ -365,9 +378,7 @@ impl Scope {
 /// a condition count only if it is to give the `most`. So do those of a row that may wait for a lock, which must come first.
 pub(crate) fn draws_of(exprs: &[Expr], scope: &Scope, most: bool) -> BTreeMap<SequenceId, usize> {
     let mut wanted = BTreeMap::new();
-    let may_wait = || exprs.iter().any(|expr| expr.calls_locks() || expr.runs_subplan());
-    // A value that is drawn in the middle of a row would be seen by an earlier `currval` when the row is tried again.
-    if !most && may_wait() && !exprs.iter().any(Expr::reads_last_draw) {
+    if !most && exprs.iter().any(|expr| expr.calls_locks() || expr.runs_subplan()) {
         return wanted;
     }
     let mut unvisited =
