@@ -37,8 +37,8 @@ pub use holders::LockNote;
 pub(crate) use holders::{Area, Areas, Holders};
 pub use lock::{AdvisoryKey, Lock, Purpose, Resource};
 pub use protocol::{
-    Acquire, Action, Grant, Held, LEASE, LOCK_BYTES, LockCall, LockReply, LockStatus, OnConflict,
-    Operation, Outcome, Release, Renewal, Request,
+    Acquire, Action, Grant, Held, LEASE, LOCK_BYTES, LockCall, LockReply, LockStatus, LockTime,
+    OnConflict, Operation, Outcome, Release, Renewal, Request,
 };
 pub(crate) use revocations::Revocations;
 pub(crate) use service::{LockService, LogView};

@@ -221,7 +221,17 @@ pub struct Grant {
     pub position: Position,
     /// For [`OnConflict::Skip`], the numbers of the candidates that were taken.
     pub taken: Vec<usize>,
+    /// The last time that a transaction gave up one of the locks with no commit.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub last_release: LockTime,
+    /// Every later release comes after this.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub now: LockTime,
 }
+
+/// A moment at the lock table: where its leader's term began, and how many locks it had seen given up with no commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LockTime(pub(super) Position, pub(super) u64);
 
 /// A row of `pg_locks`. One stands for all the keys of a table that an owner holds at one strength.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -141,6 +141,7 @@ impl Session {
         let is_serializable = !self.is_read_committed();
         let (mark, mut of_all_runs) = (self.locks.locker.mark(), BTreeSet::<Lock>::new());
         let is_first_change = !self.has_changed_anything();
+        self.prepare_order(&binding).await?;
         for runs in 1.. {
             let transaction = &mut self.data().workspace.transaction;
             let (start, trial, began) =
@@ -219,8 +220,16 @@ impl Session {
         unreachable!("the runs have no end")
     }
 
+    /// Sees that `binding` is not [run again](Self::lock_in_order) for a holder that has gone by now, if that would leave a gap in a sequence.
+    async fn prepare_order(&mut self, binding: &Outline) -> Result<()> {
+        if binding.effects.stamps_under_lock && binding.effects.draws {
+            Box::pin(self.locks.locker.ask_time(&self.guard)).await?;
+        }
+        Ok(())
+    }
+
     /// Like [`lock_wanted`](Self::lock_wanted), for a run of `binding`. If that has taken values which its rows' locks must
-    /// order, a holder's commit counts as a change even if it has left the row alone, since it may have taken later ones.
+    /// order, it is run again after any holder, even one that has left the row alone or rolled back, since that may have taken later ones.
     async fn lock_in_order(
         &mut self,
         binding: &Outline,
@@ -232,9 +241,10 @@ impl Session {
         let mut rows = all.filter(|lock| lock.kind == KeyLockKind::Row);
         let may_be_early = binding.effects.stamps_under_lock && rows.any(is_new);
         let mut locked = self.lock_wanted(wanted, reads, insists).await?;
-        let floor = self.locks.locker.floor();
-        locked.changed =
-            locked.changed.or((may_be_early && floor > self.snapshot()).then_some(floor));
+        let (floor, snapshot) = (self.locks.locker.floor(), self.snapshot());
+        if may_be_early && (floor > snapshot || self.locks.locker.has_followed_holder()) {
+            locked.changed = locked.changed.or(Some(floor.max(snapshot)));
+        }
         Ok(locked)
     }
 

@@ -18,7 +18,8 @@ use tokio::time::{Instant, timeout};
 use weir_cluster::{LockHolder, LockOwner};
 use weir_format::Version;
 use weir_log::locks::{
-    Acquire, Grant, Lock, LockStatus, OnConflict, Outcome, Purpose, Release, Request, Resource,
+    Acquire, Grant, Lock, LockStatus, LockTime, OnConflict, Outcome, Purpose, Release, Request,
+    Resource,
 };
 use weir_log::{OnLoss, Refusal, Stream};
 use weir_plan::{LockStrength, Read, SharedMap};
@@ -79,6 +80,11 @@ struct State {
     floor: Position,
     /// Also covers the writes, with no lock, of rows that refer to those which it has locked `FOR UPDATE`.
     full_floor: Position,
+    /// When its last grant was made, and the last one before the present run of a write.
+    last_grant: LockTime,
+    run_began: LockTime,
+    /// Whether a lock that it has been granted in that run may have been another's during the run.
+    has_followed_holder: bool,
 }
 
 struct Identity {
@@ -217,7 +223,21 @@ impl Locker {
 
     /// To be called before a run of a write.
     pub fn begin_run(&self) {
-        self.0.state.lock().of_run = Some(BTreeSet::new());
+        let state = &mut *self.0.state.lock();
+        state.of_run = Some(BTreeSet::new());
+        (state.run_began, state.has_followed_holder) = (state.last_grant, false);
+    }
+
+    /// Whether another transaction may have held one of the locks that it has been granted since then, and given that up
+    /// with no commit. It goes by its last grant before then, so it errs less if it has just [asked](Self::ask_time) for one.
+    pub fn has_followed_holder(&self) -> bool {
+        self.0.state.lock().has_followed_holder
+    }
+
+    /// Gets a grant of nothing.
+    pub async fn ask_time(&self, guard: &Guard) -> Result<()> {
+        let nothing = Acquire { on_conflict: OnConflict::Fail, ..Acquire::default() };
+        self.acquire(nothing, guard).await.map(drop)
     }
 
     /// The locks which that run has asked for while it ran: by `SKIP LOCKED`, or as advisory locks of the transaction.
@@ -326,6 +346,8 @@ impl Locker {
             }
         }
         state.floor = state.floor.max(grant.floor);
+        state.has_followed_holder |= grant.last_release > state.run_began;
+        state.last_grant = grant.now;
         Ok(Ok(grant))
     }
 

@@ -193,6 +193,46 @@ fn values_that_are_taken_under_a_rows_lock_rise_with_its_holders() {
 }
 
 #[test]
+fn a_statement_takes_its_values_after_a_holder_that_rolls_back() {
+    const HOLD: &str = "BEGIN; SAVEPOINT s; SELECT FROM accounts WHERE id = 1 FOR UPDATE";
+    let mut bank = Bank::open();
+    bank.rival.must("CREATE TABLE ids (id int DEFAULT nextval('events_id_seq'), who text)");
+    bank.rival.must("CREATE TABLE times (at timestamptz DEFAULT clock_timestamp(), who text)");
+    for level in LEVELS {
+        bank.set_level(level);
+        for (table, column) in [("ids", "id"), ("times", "at"), ("events", "id"), ("events", "at")]
+        {
+            let note = format!("INSERT INTO {table} (who)");
+            for sql in [
+                format!("{note} SELECT 'client' FROM accounts WHERE id = 1 FOR UPDATE"),
+                format!("WITH it AS ({DEPOSIT} RETURNING id) {note} SELECT 'client' FROM it"),
+            ] {
+                for end in ["ROLLBACK", "ROLLBACK TO s"] {
+                    bank.rival.must(&format!("DELETE FROM {table}; COMMIT; {HOLD}"));
+                    bank.client.send(&[query(&sql)]);
+                    bank.see_a_wait();
+                    bank.observer.must(&format!("{note} VALUES ('meanwhile')"));
+                    bank.rival.must(end);
+                    assert!(!bank.client.receive(1).contains("ERROR"));
+                    bank.rival.must("ROLLBACK");
+                    let order =
+                        bank.client.ask(&format!("SELECT who FROM {table} ORDER BY {column}"));
+                    assert!(
+                        order.starts_with("(meanwhile); (client)"),
+                        "{level}, {sql}, {end}: {order}"
+                    );
+                }
+            }
+        }
+    }
+    // A holder that had gone by then costs it no id.
+    bank.rival.must(&format!("ALTER SEQUENCE events_id_seq RESTART; COMMIT; {HOLD}; ROLLBACK"));
+    let sql = "INSERT INTO ids (who) SELECT '' FROM accounts WHERE id = 1 FOR UPDATE RETURNING id";
+    let id = bank.client.ask(sql);
+    assert!(id.starts_with("(1)"), "{id}");
+}
+
+#[test]
 fn ids_that_are_reserved_under_a_lock_are_given_once() {
     const RESERVE: &str = "setval('events_id_seq', nextval('events_id_seq') + 9)";
     let bank = Bank::open();

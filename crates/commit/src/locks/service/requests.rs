@@ -118,6 +118,12 @@ impl LockService {
             let floor = locks.iter().map(|lock| self.last_commit(lock)).max();
             grant.position = self.table.position;
             grant.floor = floor.max(grant.changed).unwrap_or_default();
+            if log.format() >= Version(5) {
+                let handovers = &self.table.handovers;
+                let releases = locks.iter().filter_map(|lock| handovers.last_release(lock));
+                (grant.last_release, grant.now) =
+                    (releases.max().unwrap_or_default(), handovers.now());
+            }
             if locks.iter().any(|lock| !lock.purpose.is_brief()) {
                 rests_on = grant.floor;
             }

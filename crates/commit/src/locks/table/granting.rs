@@ -62,6 +62,8 @@ impl LockTable {
         self.read_locks -= usize::from(lock.purpose == Purpose::Read);
         if let Some(position) = commit {
             self.handovers.note(&lock, position);
+        } else if lock.purpose == Purpose::Transaction {
+            self.handovers.note_release(&lock);
         }
         self.stir(lock);
     }
