@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use serde::Deserialize;
-use weir_plan::{Followed, SubscriptionId};
+use serde::{Deserialize, Serialize};
+use weir_plan::{Followed, RoleId, SubscriptionId};
 use weir_types::Error;
 
 use crate::{ClusterState, Subscription, Unreadable};
@@ -90,7 +90,51 @@ impl Subscription {
     }
 }
 
+/// One of an upstream's [defaults](Subscription::defaults) that Weir's sessions cannot take.
+#[derive(Serialize, Deserialize)]
+pub struct LackingDefault {
+    /// The role that has it, unless it is the database's.
+    pub role: Option<String>,
+    /// The setting, in lower case.
+    pub name: String,
+    /// Its value, unless Weir cannot see that.
+    pub value: Option<String>,
+}
+
 impl ClusterState {
+    /// A warning for each of those in whose place no default has been chosen in Weir.
+    pub(crate) fn lacking_defaults(&self) -> Vec<String> {
+        #[derive(Deserialize)]
+        struct Recorded {
+            lacking: Vec<LackingDefault>,
+        }
+        let (roles, mut warnings) = (self.catalog.roles(), Vec::new());
+        for (_, it) in self.subscriptions.iter() {
+            let recorded = it.defaults.as_ref().and_then(|it| serde_json::from_str(it).ok());
+            let Some(Recorded { lacking }) = recorded else { continue };
+            for LackingDefault { role, name, value } in lacking {
+                let own = role.as_ref().map_or(roles.get(RoleId::PUBLIC), |it| roles.named(it));
+                if own.is_none_or(|own| {
+                    roles.settings_of(own, it.definition.database).any(|it| *it.0 == name)
+                }) {
+                    continue;
+                }
+                let what = match (value, role) {
+                    (None, _) => format!("Weir's role cannot see the upstream's {name}"),
+                    (Some(value), None) => format!("Weir lacks the upstream's {name} = '{value}'"),
+                    (Some(value), Some(role)) => {
+                        format!("Weir lacks the {name} = '{value}' of role {role}")
+                    }
+                };
+                warnings.push(format!(
+                    "subscription {}: {what}, so reads that go by it are refused: choose a value by ALTER DATABASE ... SET {name}",
+                    it.definition.name
+                ));
+            }
+        }
+        warnings
+    }
+
     /// Each table of the subscription `id` in the order of their names, even one that has yet to be made, with any obstacle.
     pub fn followed_tables(&self, id: SubscriptionId) -> Vec<(&str, Option<Obstacle>)> {
         let Some(subscription) = self.subscriptions.get(id) else { return Vec::new() };

@@ -40,7 +40,7 @@ pub use course::Course;
 pub use entry::{
     Command, CommitRequest, CommitRequestId, Entry, LockHolder, LockOwner, Notification,
 };
-pub use followed::{FORMAT_AFTER_0_3, Obstacle, Verification};
+pub use followed::{FORMAT_AFTER_0_3, LackingDefault, Obstacle, Verification};
 pub use grants::WeakLocks;
 pub use lineage::{Lineage, Stamp, Term};
 pub use locks::{LockRequest, StrongLocks};

@@ -140,6 +140,7 @@ impl Status {
                  {worker} keeps in `parted-at-*`; recover them, or move that out of its folder"
             )
         }));
+        status.warnings.extend(state.lacking_defaults());
         status.warnings.extend(crate::arrivals::refusals(state, reports, now));
         status.problems.extend(state.verification_left());
         if state.id.is_none() {

@@ -141,7 +141,7 @@ pub struct Subscription {
     pub is_failing: bool,
     /// Whether it has stopped following, and its tables are being made writable.
     pub is_ending: bool,
-    /// The settings that the upstream's sessions start with, as JSON that only the crate `upstream` reads.
+    /// The settings that the upstream's sessions start with, as JSON that the crate `upstream` makes.
     #[serde(default, with = "weir_format::Since::<4>")]
     pub defaults: Option<Arc<str>>,
     /// The last transaction that its tables have rows from. After a copy, this is a place within that copy's snapshot.

@@ -20,6 +20,7 @@ mod function;
 mod resolve;
 mod rewrite;
 mod sort;
+mod styles;
 mod subplan;
 mod sum;
 
@@ -33,6 +34,7 @@ pub use expr::{Comparison, Expr};
 pub use function::Function;
 pub use resolve::{Enums, Resolver, Typed};
 pub use sort::{SortKey, compare_rows};
+pub use styles::Styles;
 pub use subplan::FIRST_SUBPLAN_ARGUMENT;
 
 /// Reads a position in PostgreSQL's write-ahead log, such as `16/B374D848`.

@@ -203,7 +203,23 @@ pub(crate) fn decode_params(
     if let Some(int) = sole_integer(bind, statement) {
         return Some(Ok(Params::from_iter([Value::Int(int)])));
     }
+    if let Err(refusal) = session.check_parameters(statement, texts_of(bind, statement)) {
+        return Some(Err(refusal));
+    }
     fuel::attempt(fuel::SLICE, || decode(bind, statement, session.zone()))
+}
+
+/// The parameters of a Bind that come as valid text, with their types.
+fn texts_of<'a>(
+    bind: &'a Bind,
+    statement: &'a Prepared,
+) -> impl Iterator<Item = (&'a Type, &'a str)> {
+    let types = statement.params();
+    bind.parameters().zip(types).enumerate().filter_map(|(index, (bytes, ty))| {
+        check_formats(&bind.parameter_formats, types.len(), "").ok()?;
+        let is_text = matches!(bind.parameter_formats.get(index), Format::Text);
+        Some((ty, utf8(bytes.filter(|_| is_text)?).ok()?))
+    })
 }
 
 /// The parameter of a Bind that suits its statement, if it has just one and that is a plain integer. Most keys are.

@@ -156,8 +156,9 @@ impl Session {
             }
         }
         let (catalog, is_iso) = (self.catalog(), self.has_iso_intervals());
-        let arguments =
+        let (arguments, styles) =
             arguments.bind(target.params(), &catalog, self.zone(), self.path(), is_iso)?;
+        self.check_styles(&target.last_binding(), styles)?;
         // Only a transaction gives the arguments and the statement the same `now()`.
         if arguments.iter().any(|argument| argument.uses_now()) {
             self.open_implicit();

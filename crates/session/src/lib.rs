@@ -43,6 +43,7 @@ mod time;
 mod transaction;
 mod upstream;
 mod upstream_schema;
+mod upstream_settings;
 mod view_reads;
 mod worker;
 mod write;

@@ -152,7 +152,7 @@ impl Session {
         let [source] = &*script else { return None };
         let binding = self.bind_source(source, &self.catalog()).await.ok()?;
         binding.view_read.as_ref()?;
-        let values = template.values(&binding.params, self.zone())?;
+        let values = self.values_of(&template, &binding.params)?;
         let columns = self.columns_of(&binding.statement).ok()?;
         let statement = Prepared::new(source.clone(), binding, columns);
         statement.set_params_open(true);
@@ -523,7 +523,7 @@ impl Session {
             self.check_identity(&self.worker.stream().head().state.catalog).and(Err(error))
         })?;
         binding.needs.check(self.role(), catalog)?;
-        binding.followed.iter().try_for_each(|tables| self.check_upstream_settings(tables))?;
+        self.check_upstream_settings(&binding)?;
         Ok(binding)
     }
 

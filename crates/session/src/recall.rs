@@ -77,7 +77,7 @@ impl Session {
             return Some((self.recall(text, &[]).filter(|s| s.params().is_empty())?, Vec::new()));
         };
         let statement = self.recall(&template.text, &template.types)?;
-        let values = template.values(statement.params(), self.zone())?;
+        let values = self.values_of(&template, statement.params())?;
         Some((statement, values))
     }
 }

@@ -287,6 +287,10 @@ impl Settings {
         budget: &Budget,
     ) -> Result<()> {
         let value = match value {
+            // Drivers send this. It does not choose an order of days and months in place of an upstream's.
+            Some(value) if name == "datestyle" && value.trim().eq_ignore_ascii_case("iso") => {
+                self.current.assigned.get(name).cloned()
+            }
             Some(value) => Some(canonical(name, value)?),
             None if self.current.get(name).is_none() && !name.contains('.') => {
                 return Err(unknown_setting(name));

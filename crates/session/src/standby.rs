@@ -79,12 +79,6 @@ impl Session {
         }
     }
 
-    /// Fails if a statement of these `tables` could mean something else than at their upstreams.
-    pub(crate) fn check_upstream_settings(&self, tables: &FollowedTables) -> Result<()> {
-        let mut subscriptions = tables.subscriptions().filter(|_| !self.path().crosses_databases);
-        subscriptions.try_for_each(|id| self.settings.check_inherited(id))
-    }
-
     /// Whether `step` has what `weir.after_lsn` asks of the subscription `id`.
     pub(crate) fn has_lsn_at(&self, step: &Step, id: SubscriptionId) -> bool {
         self.after_lsn(id, step.position) == Ok(step.position)

@@ -125,10 +125,10 @@ impl Session {
         floor: Position,
         now: i64,
     ) -> Option<Position> {
+        // The statement may have been bound by another session.
+        self.check_upstream_settings(binding).ok()?;
         tables.subscriptions().try_fold(floor, |floor, id| {
-            // The statement may have been bound by another session.
-            (self.settings.has_inherited(id) && self.settings.check_inherited(id).is_ok())
-                .then_some(())?;
+            self.settings.has_inherited(id).then_some(())?;
             let (time, floor) = match self.demand(binding, id, floor, now) {
                 (Freshness::Proved, floor) => (None, floor),
                 (Freshness::AsOf(time), floor) => (Some(time), floor),
@@ -149,7 +149,7 @@ impl Session {
         if let Some(at_hand) = self.raise_for_upstream((binding, tables), floor, now) {
             return Ok(at_hand);
         }
-        self.check_upstream_settings(tables)?;
+        self.check_upstream_settings(binding)?;
         for id in SmallVec::<[_; 2]>::from_iter(tables.subscriptions()) {
             floor = self.prove_lsn(id, floor).await?;
             let (freshness, least) = if is_fresh {

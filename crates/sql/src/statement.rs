@@ -34,6 +34,8 @@ pub struct Bound {
     pub relations: Relations,
     /// What it does besides giving rows and changing them.
     pub effects: crate::Effects,
+    /// What could give it another meaning under PostgreSQL's settings, but for the text of its parameters.
+    pub styles: weir_expr::Styles,
 }
 
 /// What a statement asks for.

@@ -34,6 +34,8 @@ pub(crate) struct Viewpoint<'a> {
     listed: Vec<NamespaceId>,
     /// The privileges by which names have been found. A transaction keeps its catalog, so they are checked again by the latest.
     pub needs: Rc<RefCell<Needs>>,
+    /// Whether it has looked for a relation along the path.
+    pub has_searched: Rc<std::cell::Cell<bool>>,
     /// Whether it reads a text whose author has been found to have the use of every schema that the text names.
     pub is_authorized: bool,
     /// While the rows of a system table are made: the one relation whose parts are asked for, if there is one.
@@ -72,6 +74,7 @@ impl<'a> Viewpoint<'a> {
             listed: Vec::new(),
             only_relation: None,
             needs: Rc::default(),
+            has_searched: Rc::default(),
             is_authorized: false,
         };
         for name in split_identifiers(&viewpoint.path.setting, ',').unwrap_or_default() {
@@ -86,7 +89,8 @@ impl<'a> Viewpoint<'a> {
 
     /// The same catalog by another `path`, for a part of the same statement.
     pub fn with_path(&self, path: SearchPath) -> Viewpoint<'a> {
-        Viewpoint { needs: self.needs.clone(), ..Viewpoint::new(self.catalog, path) }
+        let (needs, has_searched) = (self.needs.clone(), self.has_searched.clone());
+        Viewpoint { needs, has_searched, ..Viewpoint::new(self.catalog, path) }
     }
 
     /// Notes that a name has been found in `schema`.
@@ -237,7 +241,10 @@ impl<'a> Viewpoint<'a> {
         let found = match self.qualifier(name)? {
             Some(schema) => Some(self.require(Privilege::Usage, schema)?)
                 .zip(self.find_in(schema, &name.relname)),
-            None => self.search(&name.relname),
+            None => {
+                self.has_searched.set(true);
+                self.search(&name.relname)
+            }
         };
         Ok(found.inspect(|(schema, _)| self.rely_on(*schema)).map(|(_, found)| found))
     }

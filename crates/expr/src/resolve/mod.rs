@@ -15,7 +15,7 @@ use weir_types::{Error, Result, SqlState, Type, Value};
 
 use crate::cast::{Method, is_alike, is_identity, number_rank};
 use crate::function::{Signature, Slot};
-use crate::{CastContext, Comparison, Expr, Function};
+use crate::{CastContext, Comparison, Expr, Function, Styles};
 #[cfg(test)]
 pub(crate) use aggregate::AGGREGATES;
 pub use enums::Enums;
@@ -49,6 +49,8 @@ pub struct Resolver {
     pub has_iso_intervals: bool,
     /// Whether another `IntervalStyle` could have given another expression.
     pub used_interval_style: bool,
+    /// What else of the session's settings could have given another expression, in PostgreSQL.
+    pub used_styles: Styles,
     /// The enums that its types may refer to.
     pub enums: Enums,
     /// If present, it gains each value that is converted implicitly, with its new type.
@@ -129,6 +131,7 @@ impl Resolver {
             }
             (Expr::Literal(Value::Text(text)), Type::Unknown) if *to != Type::Unknown => {
                 self.used_zone |= to.has_zone() && self.literal_zone.is_none();
+                self.used_styles |= Styles::of_input(to, Some(text));
                 // The fields of an interval say what a bare number counts.
                 let read_as = match to {
                     Type::IntervalOf(_) => to.clone(),
@@ -277,6 +280,8 @@ impl Resolver {
             args = args.into_iter().map(Self::only_elements).collect();
         }
         if let (Some(comparison), 2) = (Comparison::from_symbol(symbol), args.len()) {
+            let is_null = |(expr, ty): &Typed| *ty == Type::Unknown && *expr == Expr::NULL;
+            self.used_styles |= Styles::NULL_EQUALS.when(args.iter().any(is_null));
             let (left, right) = self.comparable(symbol, args.remove(0), args.remove(0))?;
             return Ok((left.compare(comparison, right), Type::Bool));
         }
@@ -396,6 +401,7 @@ impl Resolver {
         let function =
             self.rounds_correctly.then(|| function.rounded()).flatten().unwrap_or(function);
         let (mut args, ty) = self.arguments(function.signature(), args)?;
+        self.used_styles |= Styles::of_call(function, &args);
         self.used_cases |= crate::builtins::goes_by_cases(function, &args);
         self.text_use = self.text_use.max(crate::builtins::text_use(function, &args));
         crate::builtins::guard_pattern(function, &mut args, folded);

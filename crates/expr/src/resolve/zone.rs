@@ -7,7 +7,7 @@ use weir_types::datetime::Zone;
 
 use super::{Resolver, Typed, folded};
 use crate::cast::Method;
-use crate::{Cast, Expr, Function};
+use crate::{Cast, Expr, Function, Styles};
 
 impl Resolver {
     /// The zone, for an expression that depends on it, unless it is UTC.
@@ -30,6 +30,7 @@ impl Resolver {
         if from == to {
             return expr;
         }
+        self.used_styles |= Styles::of_conversion(&from, &to);
         if prints_interval(&from, &to) {
             self.used_interval_style = true;
             if self.has_iso_intervals {

@@ -141,7 +141,7 @@ impl Session {
         };
         let binding = self.bind_source(source, &self.catalog()).await?;
         if binding.params.len() != template.literals.len()
-            || template.values(&binding.params, self.zone()).is_none()
+            || self.values_of(template, &binding.params).is_none()
         {
             return Err(Error::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
         }

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use weir_expr::Styles;
 use weir_plan::SubscriptionId;
 use weir_types::{Error, Result};
 use weir_upstream::SessionDefault;
@@ -20,12 +21,13 @@ pub(super) struct Inherited {
     unmet: Vec<Unmet>,
 }
 
-/// A setting whose value the session could not take. It may read that subscription's tables once it has chosen its own.
+/// A setting whose value the session could not take. No read of that subscription's tables may go by it, until the session has chosen its own.
 #[derive(Clone)]
 struct Unmet {
     subscription: SubscriptionId,
     name: String,
     wanted: SessionDefault,
+    styles: Styles,
     /// What the session has instead, from another subscription.
     instead: Option<String>,
 }
@@ -49,7 +51,12 @@ impl Settings {
             let taken =
                 if let SessionDefault::Value(value) = first { Some(value.clone()) } else { None };
             if *first != wanted || matches!(wanted, SessionDefault::Lacking(_)) {
-                inherited.unmet.push(Unmet { subscription, name, wanted, instead: taken });
+                let value = match &wanted {
+                    SessionDefault::Lacking(value) => value.as_deref(),
+                    _ => None,
+                };
+                let styles = Styles::of_setting(&name, value);
+                inherited.unmet.push(Unmet { subscription, name, wanted, styles, instead: taken });
             } else if taken.is_some() {
                 let all = [&mut self.initial, &mut self.lasting, &mut self.current].into_iter();
                 all.filter(|it| !it.is_assigned(&name))
@@ -58,12 +65,30 @@ impl Settings {
         }
     }
 
-    /// Fails if a statement could mean something else than at the upstream of the subscription `id`.
-    pub(crate) fn check_inherited(&self, id: SubscriptionId) -> Result<()> {
+    /// Whether there is any default that it could not take.
+    #[inline]
+    pub(crate) fn has_unmet(&self) -> bool {
+        self.inherited.as_ref().is_some_and(|it| !it.unmet.is_empty())
+    }
+
+    /// Those for which it has not chosen a value either.
+    fn unmet(&self) -> impl Iterator<Item = &Unmet> {
         let all = self.inherited.iter().flat_map(|it| &it.unmet);
-        let mut unmet = all.filter(|it| {
-            it.subscription == id && self.current.assigned(&it.name) == it.instead.as_deref()
-        });
+        all.filter(|it| self.current.assigned(&it.name) == it.instead.as_deref())
+    }
+
+    /// Whether one of those decides any of these `styles`.
+    pub(crate) fn lacks(&self, styles: Styles) -> bool {
+        self.unmet().any(|it| it.styles.meets(styles))
+    }
+
+    /// Fails if one of those is of the subscription `id`, and what it decides `matters`.
+    pub(crate) fn check_inherited(
+        &self,
+        id: SubscriptionId,
+        matters: impl Fn(Styles) -> bool,
+    ) -> Result<()> {
+        let mut unmet = self.unmet().filter(|it| it.subscription == id && matters(it.styles));
         let Some(Unmet { name, wanted, .. }) = unmet.next() else { return Ok(()) };
         let (own, shown) = (definition(name).map_or("", |it| it.default), spelling(name));
         let (what, value) = match wanted {
@@ -78,7 +103,7 @@ impl Settings {
             }
             _ => (format!("another upstream's {shown}"), own),
         };
-        Err(Error::unsupported(format_args!("reading a followed table under {what}")).with_hint(format!(
+        Err(Error::unsupported(format_args!("a read of a followed table that goes by {what}")).with_hint(format!(
             "Choose a value by SET {shown} = '{value}', or for all new sessions by ALTER DATABASE ... SET."
         )))
     }

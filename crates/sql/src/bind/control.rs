@@ -292,7 +292,7 @@ impl Binder<'_> {
 pub struct Arguments(Vec<Node>);
 
 impl Arguments {
-    /// An expression, naming no columns, for each of the prepared statement's `params`.
+    /// An expression, naming no columns, for each of the prepared statement's `params`, and what could give them another meaning.
     pub fn bind(
         &self,
         params: &[Type],
@@ -300,7 +300,7 @@ impl Arguments {
         zone: &datetime::Zone,
         path: &SearchPath,
         has_iso_intervals: bool,
-    ) -> Result<Vec<Expr>> {
+    ) -> Result<(Vec<Expr>, weir_expr::Styles)> {
         if self.0.len() != params.len() {
             bail!(SYNTAX_ERROR, "wrong number of parameters for prepared statement");
         }
@@ -308,13 +308,14 @@ impl Arguments {
         (binder.resolver.zone, binder.resolver.has_iso_intervals) =
             (zone.clone(), has_iso_intervals);
         binder.viewpoint = Viewpoint::new(catalog, path.clone());
-        binder.within(Scope::default(), |binder| {
+        let exprs: Result<_> = binder.within(Scope::default(), |binder| {
             let argument = |(index, (node, ty)): (usize, (&Node, &Type))| {
                 let value = binder.expr(node)?;
                 binder.require_simple(&value.0, "EXECUTE parameters")?;
                 binder.assign(value, &Column::new(format!("${}", index + 1), ty.clone()))
             };
             self.0.iter().zip(params).enumerate().map(argument).collect()
-        })
+        });
+        Ok((exprs?, binder.resolver.used_styles))
     }
 }

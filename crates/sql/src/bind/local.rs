@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::mem::take;
 
-use weir_expr::Expr;
+use weir_expr::{Expr, Styles};
 use weir_plan::{Column, Definition, Inlined, Object, SearchPath, View};
 use weir_types::{Error, Result, SqlState};
 
@@ -139,7 +139,11 @@ impl<'a> Binder<'a> {
         stored: impl IntoIterator<Item = &'e Expr>,
         definition: Option<&Definition>,
     ) -> bool {
-        let prints = stored.into_iter().any(Expr::prints_interval);
+        let mut prints = false;
+        for expr in stored {
+            prints |= expr.prints_interval();
+            self.resolver.used_styles |= Styles::of_expr(expr);
+        }
         self.resolver.used_interval_style |= prints;
         // A constant has been printed already, which only a new binding can tell.
         prints && self.resolver.has_iso_intervals
@@ -179,6 +183,7 @@ impl<'a> Binder<'a> {
         }
         self.resolver.used_zone |= binder.resolver.used_zone;
         self.resolver.used_interval_style |= binder.resolver.used_interval_style;
+        self.resolver.used_styles |= binder.resolver.used_styles;
         self.reads_settings |= binder.reads_settings;
         *self.reads_catalog.get_mut() |= binder.reads_catalog.get();
         if self.is_caller() {

@@ -66,7 +66,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::WindowDef;
-use weir_expr::{Expr, Resolver};
+use weir_expr::{Expr, Resolver, Styles};
 use weir_plan::{Catalog, Column, Inlined, Names, ObjectId, Privilege, Query, SearchPath};
 use weir_types::datetime::Zone;
 use weir_types::{Result, RoutineId, Type, ViewId};
@@ -250,13 +250,11 @@ pub fn bind(
         Statement::Chain { .. } if binder.has_left_ties => statement = best_attempt(true).1?,
         _ => {}
     }
-    let params = Vec::from_iter(binder.resolver.params.iter().map(Type::on_wire));
-    if let Some(open) = params.iter().position(|ty| *ty == Type::Unknown) {
-        bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", open + 1);
-    }
+    let params = binder.settled_params()?;
     routine::check_volatile_reads(&statement, &binder.volatile_reads, catalog)?;
     sources::trace(&mut statement, catalog);
     let uses = binder.all_uses();
+    let styles = binder.styles_of(&statement, parsed);
     let zone = binder.resolver.used_zone.then_some(binder.resolver.zone);
     let mut needs = Needs::of(&statement, &uses).and(binder.viewpoint.needs.take());
     needs.names_schema = binder.reads_catalog.get()
@@ -268,6 +266,7 @@ pub fn bind(
     let reads_settings = binder.reads_settings || binder.resolver.used_interval_style;
     Ok(Bound {
         effects: crate::Effects::of(&statement, &relations, catalog),
+        styles,
         statement,
         without_ties,
         params,
@@ -458,6 +457,33 @@ impl<'a> Binder<'a> {
 
     fn all_uses(&self) -> BTreeSet<ObjectId> {
         &self.uses | &self.uses_of_bodies
+    }
+
+    /// The types of its parameters, as a client is told them.
+    fn settled_params(&self) -> Result<Vec<Type>> {
+        let params = Vec::from_iter(self.resolver.params.iter().map(Type::on_wire));
+        if let Some(open) = params.iter().position(|ty| *ty == Type::Unknown) {
+            bail!(
+                INDETERMINATE_DATATYPE,
+                "could not determine data type of parameter ${}",
+                open + 1
+            );
+        }
+        Ok(params)
+    }
+
+    /// See [`Bound::styles`].
+    fn styles_of(&self, statement: &Statement, parsed: &Parsed) -> Styles {
+        let columns = match statement {
+            Statement::CopyOut { query, .. } => &query.columns,
+            other => other.columns().unwrap_or_default(),
+        };
+        let own = self.resolver.used_styles
+            | Styles::ZONE.when(self.resolver.used_zone)
+            | Styles::SHOWN.when(self.reads_settings)
+            | Styles::SEARCH_PATH.when(self.viewpoint.has_searched.get())
+            | Styles::BACKSLASHES.when(parsed.text().contains('\\'));
+        columns.iter().fold(own, |all, column| all | Styles::of_output(&column.ty))
     }
 
     fn need_first(&self, object: ObjectId, privilege: Privilege) {

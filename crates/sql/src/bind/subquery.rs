@@ -207,7 +207,7 @@ impl Binder<'_> {
         types: impl IntoIterator<Item = (usize, Type)>,
     ) -> Result<Vec<Spelling>> {
         // Any style tells intervals apart.
-        let used_interval_style = self.resolver.used_interval_style;
+        let used = (self.resolver.used_interval_style, self.resolver.used_styles);
         let has_iso_intervals = std::mem::take(&mut self.resolver.has_iso_intervals);
         let spell = |(index, ty)| {
             let text =
@@ -215,7 +215,7 @@ impl Binder<'_> {
             Ok(Spelling { index, text })
         };
         let spellings = types.into_iter().filter(|(_, ty)| ty.has_spellings()).map(spell).collect();
-        self.resolver.used_interval_style = used_interval_style;
+        (self.resolver.used_interval_style, self.resolver.used_styles) = used;
         self.resolver.has_iso_intervals = has_iso_intervals;
         spellings
     }

@@ -56,6 +56,8 @@ pub struct Outline {
     pub relations: Relations,
     /// What it does besides giving rows and changing them.
     pub effects: Effects,
+    /// See [`weir_sql::Bound::styles`].
+    pub styles: weir_expr::Styles,
     /// Those of its relations that subscriptions write, if any.
     pub followed: Option<Arc<FollowedTables>>,
     /// Whether it is a query that names a table or a view. That follows from its text, so it holds in

@@ -137,6 +137,7 @@ impl Source {
             needs,
             relations,
             effects,
+            styles,
         } = bound?;
         let binding_of =
             |statement: Statement, earlier: Option<Arc<Binding>>, params, needs, relations| {
@@ -174,6 +175,7 @@ impl Source {
                         needs,
                         relations,
                         effects,
+                        styles,
                     },
                     timed_read,
                     view_read,

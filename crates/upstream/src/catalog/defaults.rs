@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use weir_cluster::{ApplierCommand, ClusterState, FORMAT_AFTER_0_3, Subscription};
+use weir_cluster::{ApplierCommand, ClusterState, FORMAT_AFTER_0_3, LackingDefault, Subscription};
 use weir_plan::SubscriptionId;
 use weir_types::datetime::Zone;
 use weir_types::{Result, SqlState};
@@ -104,7 +104,7 @@ pub fn session_defaults(
     role: &str,
     check: SettingCheck,
 ) -> Option<Vec<(String, SessionDefault)>> {
-    let Defaults { mut database, mut roles } =
+    let Defaults { mut database, mut roles, .. } =
         serde_json::from_str(subscription.defaults.as_ref()?).ok()?;
     database.extend(roles.remove(role).unwrap_or_default().values);
     let hidden = SERVER_SETTINGS.iter().filter(|it| !database.contains_key(it.0));
@@ -117,9 +117,12 @@ pub fn session_defaults(
         };
         (name, default)
     }));
-    let of_writers = [ISOLATION, "session_replication_role"];
-    all.retain(|(name, _)| !of_writers.contains(&&**name) && !ROLE_SETTINGS.contains(&&**name));
+    all.retain(|(name, _)| bears_on_reads(name));
     Some(all)
+}
+
+fn bears_on_reads(name: &str) -> bool {
+    ![ISOLATION, "session_replication_role"].contains(&name) && !ROLE_SETTINGS.contains(&name)
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -127,6 +130,9 @@ pub struct Defaults {
     /// Those of a role that has none of its own. Any of [`SERVER_SETTINGS`] that is missing could not be read.
     pub database: Values,
     pub roles: BTreeMap<String, RoleDefaults>,
+    /// For the cluster's status, which cannot judge the values.
+    #[serde(default)]
+    lacking: Vec<LackingDefault>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -221,7 +227,26 @@ impl Defaults {
                 }
             }
         }
+        defaults.lacking = defaults.find_lacking(term.check_setting);
         Ok(defaults)
+    }
+
+    fn find_lacking(&self, check: SettingCheck) -> Vec<LackingDefault> {
+        let hidden = SERVER_SETTINGS.iter().filter(|it| !self.database.contains_key(it.0));
+        let mut all = Vec::from_iter(hidden.map(|it| LackingDefault {
+            role: None,
+            name: it.0.to_owned(),
+            value: None,
+        }));
+        let of_roles = self.roles.iter().map(|(role, own)| (Some(role), &own.values));
+        for (role, values) in [(None, &self.database)].into_iter().chain(of_roles) {
+            all.extend(values.iter().filter_map(|(name, value)| {
+                let value = Some(spell(check, name, value).err()?);
+                Some(LackingDefault { role: role.cloned(), name: name.clone(), value })
+            }));
+        }
+        all.retain(|it| bears_on_reads(&it.name) && !it.name.contains('.'));
+        all
     }
 }
 

@@ -1,11 +1,16 @@
 //! After a cutover, sessions start with the settings that the upstream's did, or it is refused.
 
+use std::error::Error;
+
+use bytes::BytesMut;
+use postgres::types::{Format, IsNull, ToSql, Type, to_sql_checked};
 use postgres::{Client, NoTls};
 use weir_harness::wait_for;
 
 use crate::{Pair, answer, configure, small};
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY)";
+const WARNINGS: &str = "SELECT unnest(warnings) FROM weir_health";
 const LEVEL: &str = "default_transaction_isolation";
 const SHOWN: &str =
     "SELECT current_setting('default_transaction_isolation'), current_setting('search_path'),
@@ -189,18 +194,106 @@ fn a_followers_sessions_have_them_from_the_start() {
 }
 
 #[test]
-fn a_session_reads_no_followed_table_under_a_default_that_weir_lacks() {
-    let mut pair =
-        Pair::managing(&format!("{TABLE}; ALTER DATABASE weir SET datestyle = 'ISO, DMY'"));
+fn a_session_reads_nothing_by_a_default_that_weir_lacks() {
+    let mut pair = Pair::managing(
+        "CREATE TABLE t (id int PRIMARY KEY, day date); ALTER DATABASE weir SET datestyle = 'SQL, DMY'",
+    );
     pair.here("CREATE MATERIALIZED VIEW v AS TABLE t; SET datestyle = 'ISO, MDY'");
     let prepared = pair.weir.prepare("TABLE v").unwrap();
     pair.here("TABLE t; TABLE v; RESET datestyle");
     assert_eq!(pair.weir.query(&prepared, &[]).unwrap_err().code().unwrap().code(), "0A000");
-    for read in ["TABLE t", "TABLE v"] {
-        assert!(pair.refused(read, "0A000").contains("ISO, DMY"));
+    for read in ["TABLE t", "TABLE v", "COPY t TO STDOUT"] {
+        assert!(pair.refused(read, "0A000").contains("SQL, DMY"));
     }
+    assert!(pair.here(WARNINGS).contains("datestyle = 'SQL, DMY'"));
     let (restored, _) = pair.backed_up_and_restored();
     answer(&mut restored.workers[0].connect().unwrap(), "TABLE t").unwrap();
     pair.here("ALTER DATABASE weir SET datestyle = 'ISO, MDY'");
     assert_eq!(pair.in_new_sessions("weir", "TABLE t"), ["", ""]);
+    assert_eq!(pair.here(WARNINGS), "");
+}
+
+#[test]
+fn only_what_goes_by_a_default_that_weir_lacks_is_refused() {
+    let mut pair = Pair::managing(
+        r"CREATE TABLE t (id int PRIMARY KEY, day date, word text, x float8, b bytea, span interval);
+          INSERT INTO t VALUES (1, '2026-02-01', '01/02/2026', 0.1::float8 + 0.2, 'b', '1 day');
+          ALTER DATABASE weir SET datestyle = 'ISO, DMY'; ALTER DATABASE weir SET extra_float_digits = 0;
+          ALTER DATABASE weir SET bytea_output = 'escape'; ALTER DATABASE weir SET intervalstyle = 'sql_standard';
+          ALTER DATABASE weir SET array_nulls = off; ALTER DATABASE weir SET transform_null_equals = on;
+          ALTER DATABASE weir SET standard_conforming_strings = off",
+    );
+    pair.upstream = pair.postgres.connect().unwrap();
+    pair.here("CREATE VIEW dated AS SELECT id, word::date FROM t; SET datestyle = ISO");
+    let by_day = "PREPARE by_day(date) AS SELECT id FROM t WHERE day = $1";
+    pair.assert_alike(&[
+        "SELECT id, day, word, day::text, to_char(day, 'DD/MM/YYYY') FROM t",
+        "SELECT id FROM t WHERE day = '2026-02-01'",
+        "SELECT id FROM t WHERE day = ANY ('{2026-02-01, 2026-02-03}') AND word = '01/02/2026'",
+        "SELECT length(b), span > '1 hour', x::int FROM t WHERE x > 0.3",
+        by_day,
+        "EXECUTE by_day('2026-02-01')",
+    ]);
+    for (setting, sql) in [
+        ("DateStyle", "SELECT id FROM t WHERE day = '01/02/2026'"),
+        ("DateStyle", "SELECT id FROM t WHERE day = ANY ('{2026-03-01, 01-02-2026}')"),
+        ("DateStyle", "SELECT word::date FROM t"),
+        ("DateStyle", "TABLE dated"),
+        ("DateStyle", "EXECUTE by_day('01/02/2026')"),
+        ("DateStyle", "SELECT weir_watch('c', $$SELECT id FROM t WHERE day = '01/02/2026'$$)"),
+        ("extra_float_digits", "SELECT x FROM t"),
+        ("extra_float_digits", "SELECT json_build_array(x) FROM t"),
+        ("bytea_output", "SELECT concat(b) FROM t"),
+        ("IntervalStyle", "SELECT span FROM t"),
+        ("IntervalStyle", "SELECT id FROM t WHERE span > '-1 2:00'"),
+        ("array_nulls", "SELECT id FROM t WHERE word = ANY ('{NULL}')"),
+        ("transform_null_equals", "SELECT word = NULL FROM t"),
+        ("standard_conforming_strings", r"SELECT word || '\n' FROM t"),
+    ] {
+        assert!(pair.refused(sql, "0A000").contains(setting), "{sql}");
+    }
+    let statement = pair.weir.prepare("SELECT id FROM t WHERE day = $1").unwrap();
+    assert_eq!(pair.weir.query(&statement, &[&InText("2026-02-01")]).unwrap().len(), 1);
+    let error = pair.weir.query(&statement, &[&InText("01/02/2026")]).unwrap_err();
+    assert_eq!(error.code().unwrap().code(), "0A000");
+}
+
+#[test]
+fn a_default_that_weirs_role_cannot_see_refuses_only_what_goes_by_it() {
+    let mut pair = Pair::apart(
+        small(),
+        "CREATE TABLE t (id int PRIMARY KEY, at timestamptz); CREATE TABLE twin (id int PRIMARY KEY);
+         CREATE SCHEMA shop; CREATE TABLE shop.twin (id int PRIMARY KEY);
+         CREATE ROLE app LOGIN SUPERUSER; ALTER ROLE app SET timezone = 'UTC'; ALTER ROLE app SET search_path = public",
+    );
+    let rules = pair.postgres.data_folder().join("pg_hba.conf");
+    std::fs::write(rules, "host all all all trust\nlocal all all trust\n").unwrap();
+    pair.postgres.crash();
+    pair.postgres.restart().unwrap();
+    let create = pair.subscription().replace("weir@", "app@");
+    pair.here(&format!("{create} WITH (manage_publication)"));
+    pair.here("SELECT id FROM t WHERE at < now(); TABLE public.twin");
+    assert!(pair.refused("TABLE t", "0A000").contains("TimeZone"));
+    assert!(pair.refused("TABLE twin", "0A000").contains("search_path"));
+    assert!(pair.here(WARNINGS).contains("cannot see the upstream's timezone"));
+}
+
+/// A parameter that is sent as this text.
+#[derive(Debug)]
+struct InText(&'static str);
+
+impl ToSql for InText {
+    fn to_sql(&self, _: &Type, out: &mut BytesMut) -> Result<IsNull, Box<dyn Error + Sync + Send>> {
+        self.0.to_sql(&Type::TEXT, out)
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+
+    fn encode_format(&self, _: &Type) -> Format {
+        Format::Text
+    }
+
+    to_sql_checked!();
 }
