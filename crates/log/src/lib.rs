@@ -44,6 +44,7 @@ pub use draws::{BlockSize, Drawn};
 pub use enrolment::enrol;
 pub use folder_mark::{FolderMark, MarkFiles};
 pub use log_copy::LogCopy;
+pub use log_copy::stopped::read_stopped_copy;
 pub use protocol::{AskLoadedShards, Parting, Refusal};
 pub use size::{
     CommitRequestSize, MAX_COMMIT_REQUEST_BYTES, check_decoded_row_size, check_row_size,

@@ -60,7 +60,7 @@ impl FileDisk {
         work: impl FnOnce(&Path, &Path) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let directory = self.directory.clone();
-        let path = directory.join(format!("{segment:012}{SUFFIX}"));
+        let path = segment_path(&directory, segment);
         self.host.blocking(move || work(&path, &directory)).await
     }
 }
@@ -187,8 +187,12 @@ pub fn parted_name(folder: &Path, end: Position) -> String {
     names.find(|name| !folder.join(name).exists()).expect("there is no end of names")
 }
 
+pub(crate) fn segment_path(directory: &Path, segment: u64) -> PathBuf {
+    directory.join(format!("{segment:012}{SUFFIX}"))
+}
+
 /// The number and the length of each segment, in order. Other entries, such as `lost+found`, are not the log's.
-fn segments_in(directory: &Path) -> io::Result<Vec<(u64, u64)>> {
+pub(crate) fn segments_in(directory: &Path) -> io::Result<Vec<(u64, u64)>> {
     let mut segments = Vec::new();
     for file in patiently(|| fs::read_dir(directory))? {
         let file = file?;

@@ -9,6 +9,7 @@ use std::{io, ops::Range};
 
 use async_trait::async_trait;
 pub use files::{FileDisk, PARTED_PREFIX, create_durable_directory, parted_name};
+pub(crate) use files::{segment_path, segments_in};
 pub use simulated::SimulatedDisk;
 use weir_types::Position;
 

@@ -9,6 +9,7 @@
 
 pub mod extent;
 pub mod policy;
+pub mod stopped;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};

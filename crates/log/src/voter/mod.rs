@@ -17,7 +17,7 @@ mod headroom;
 mod idling;
 pub(crate) mod intake;
 mod leadership;
-mod ledger;
+pub(crate) mod ledger;
 mod loans;
 mod lock_polls;
 mod next_entry;

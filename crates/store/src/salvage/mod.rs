@@ -1,10 +1,11 @@
 //! Reads a table from the disks of stopped workers, for an operator, if no replica has all its rows and so no scan is answered.
 //!
-//! A shard is read from *layers*: stores, checkpoints, and what survives of the edit that a checkpoint was made for. They go from
-//! the newest to the first that has every row, and each key has the value of the newest that knows it. So a shard that is whole in
+//! A shard is read from *layers*: stores, checkpoints, what survives of the edit that a checkpoint was made for, and the deletions since.
+//! They go from the newest to the first that has every row, and each key has the value of the newest that knows it. So a shard that is whole in
 //! a store is read from that alone. For any other, no one disk can tell what its peers have, so every replica's is needed.
 
 mod disk;
+mod later;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use weir_types::{IndexId, Position, Row, ShardId};
 
 pub use self::disk::Disk;
 use self::disk::Edits;
+pub use self::later::LaterWrites;
 use crate::engine::EngineError;
 use crate::holdings::Holding;
 use crate::layout::Layout;
@@ -47,6 +49,8 @@ pub struct Sources<'a> {
 
 enum Layer<'a> {
     Store(&'a Disk),
+    /// The deletions after a checkpoint.
+    Deleted(&'a LaterWrites, Position),
     Edit(Edits),
     Checkpoint(&'a Disk),
 }
@@ -58,6 +62,10 @@ pub enum Doubt {
     MovesRows,
     /// Several were being staged, and a checkpoint does not say which one was committed.
     SeveralEdits,
+    /// The copies of the log lack some entries after it, which may have deleted rows.
+    LacksLog,
+    /// Another followed it, and nothing tells which rows that has removed.
+    LaterEdit,
 }
 
 impl Salvage {
@@ -68,6 +76,11 @@ impl Salvage {
 
     fn newest(&self) -> Option<&Disk> {
         self.stores.iter().chain(self.checkpoints.values().flatten()).max_by_key(|it| it.position())
+    }
+
+    /// The position that every store has reached.
+    fn common_position(&self) -> Position {
+        self.stores.iter().map(Disk::position).min().unwrap_or_default()
     }
 
     fn no_sources(&self, table: &Table, shard: ShardId) -> Sources<'_> {
@@ -83,7 +96,11 @@ impl Salvage {
     }
 
     /// The newest version of each row of `shard` that any of the disks has.
-    pub fn present(&self, table: &Table, shard: ShardId) -> Result<Sources<'_>, EngineError> {
+    pub fn present<'a>(
+        &'a self,
+        (table, shard): (&Table, ShardId),
+        later: &'a LaterWrites,
+    ) -> Result<Sources<'a>, EngineError> {
         let mut sources = self.no_sources(table, shard);
         let (index, bucket) = (sources.layout.index, sources.shard);
         let stores =
@@ -97,6 +114,7 @@ impl Salvage {
         let mut has_seen_loss = false;
         for (position, store) in moments {
             let Some(store) = store else {
+                sources.layers.push(Layer::Deleted(later, position));
                 match sources.add_given_up(position, &self.checkpoints[&position])? {
                     ControlFlow::Break(()) => break,
                     ControlFlow::Continue(()) => continue,
@@ -136,7 +154,12 @@ impl Salvage {
     }
 
     /// What is to be doubted of the rows of `table`, if the checkpoints of `position` are among their sources.
-    pub fn doubt(&self, table: &Table, position: Position) -> Result<Option<Doubt>, EngineError> {
+    pub fn doubt(
+        &self,
+        table: &Table,
+        position: Position,
+        later: &LaterWrites,
+    ) -> Result<Option<Doubt>, EngineError> {
         let (index, mut effects) = (self.no_sources(table, ShardId(0)).layout.index, [false; 2]);
         for checkpoint in &self.checkpoints[&position] {
             let Some(edit) = last_edit(checkpoint, index) else { continue };
@@ -146,7 +169,7 @@ impl Salvage {
             let [removes, puts] = checkpoint.effects(&edit)?;
             effects = [effects[0] | removes, effects[1] | puts];
         }
-        Ok((effects == [true; 2]).then_some(Doubt::MovesRows))
+        Ok((effects == [true; 2]).then_some(Doubt::MovesRows).or(later.doubt(self, position)))
     }
 }
 
@@ -227,6 +250,7 @@ impl<'a> Sources<'a> {
                 Layer::Store(disk) | Layer::Checkpoint(disk) => {
                     disk.scan(layout.index, *shard, &mut offer)?
                 }
+                Layer::Deleted(..) => {}
                 Layer::Edit(edits) => {
                     let mut puts = edits.iter().filter(|(_, value)| *value != REMOVAL);
                     _ = puts.try_for_each(|(key, value)| offer(key, value));
@@ -246,6 +270,7 @@ impl<'a> Sources<'a> {
                 Layer::Store(disk) | Layer::Checkpoint(disk) => {
                     disk.has(self.layout.index, self.shard, key)?
                 }
+                Layer::Deleted(later, checkpoint) => later.has_deleted(key, *checkpoint),
                 Layer::Edit(edits) => edits.contains_key(key),
             } {
                 return Ok(true);

@@ -142,7 +142,7 @@ fn a_split_destroys_no_row_of_a_table_whose_load_no_replica_has() {
             rows.push(row);
             std::ops::ControlFlow::Continue(())
         };
-        salvage.present(table, heir).unwrap().read(keep).unwrap();
+        salvage.present((table, heir), &Default::default()).unwrap().read(keep).unwrap();
     }
     assert_eq!(rows, [[Value::Int(7)].into()]);
 }

@@ -14,13 +14,13 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use weir_plan::{Catalog, Table};
-use weir_store::salvage::{Disk, Doubt, Salvage, Sources};
+use weir_store::salvage::{Disk, Doubt, LaterWrites, Salvage, Sources};
 use weir_store_rocks::{checkpoint_in, checkpoints_in, open_to_read};
 use weir_types::{Position, ShardId, Type, Value};
 
 pub use self::last_stop::LastStop;
 use crate::folder::Folder;
-use crate::node::STORE_FOLDER;
+use crate::node::{LOG_COPY_FOLDER, STORE_FOLDER};
 use crate::output::err;
 
 /// The exit status if a part of a write is lost, and no folder of any worker could add to what has been printed.
@@ -128,6 +128,19 @@ impl Arguments {
         Ok(lock)
     }
 
+    /// What the folders' copies of the log have of `table`.
+    fn later_writes(&self, salvage: &Salvage, table: &Table) -> LaterWrites {
+        let mut later = LaterWrites::default();
+        let is_needed = self.checkpoint.is_none() && !salvage.checkpoints.is_empty();
+        for copy in self.dir.iter().filter(|_| is_needed).map(|it| it.join(LOG_COPY_FOLDER)) {
+            let add = |stamp, entry| later.add((salvage, table), stamp, &entry);
+            if let Err(error) = weir_log::read_stopped_copy(&copy, add) {
+                err!("warning: cannot read all of {}: {error}", copy.display());
+            }
+        }
+        later
+    }
+
     fn print(
         &self,
         salvage: &Salvage,
@@ -136,12 +149,13 @@ impl Arguments {
         findings: &mut Findings,
     ) -> Result<()> {
         let (mut unread, mut checkpoints) = (BTreeMap::<_, Vec<u16>>::new(), BTreeSet::new());
+        let later = self.later_writes(salvage, table);
         for shard in shards {
             let sources = match self.checkpoint {
                 Some(position) => {
                     salvage.before((table, shard), Position(position), self.edited)?
                 }
-                None => salvage.present(table, shard)?,
+                None => salvage.present((table, shard), &later)?,
             };
             print_shard(table, shard, &sources)
                 .with_context(|| format!("cannot print shard {}", shard.0))?;
@@ -158,11 +172,17 @@ impl Arguments {
             findings.objections.push(more);
         }
         for position in checkpoints.into_iter().filter(|_| self.checkpoint.is_none()) {
-            let Some(doubt) = salvage.doubt(table, position)? else { continue };
+            let Some(doubt) = salvage.doubt(table, position, &later)? else { continue };
             let why = match doubt {
                 Doubt::MovesRows => "changed primary keys, so rows may be missing or there twice",
                 Doubt::SeveralEdits => {
                     "cannot be told from another large write, so it has not been applied"
+                }
+                Doubt::LacksLog => {
+                    "may have been followed by deletions that are in no folder's log, so rows may be back"
+                }
+                Doubt::LaterEdit => {
+                    "was followed by another large write, so rows which that removed may be back"
                 }
             };
             let at = position.0;

@@ -42,10 +42,15 @@ fn copy_marked_items(client: &mut postgres::Client, marked_n: u64, marked_tag: &
 /// Commits what `client` has staged. Every running worker then goes back to before that, with damage where its store has the mark.
 /// Any other is started after that.
 fn commit_and_damage(cluster: &mut Cluster, client: &mut postgres::Client) {
+    run_and_damage(cluster, client, &["COMMIT"]);
+}
+
+/// The same, for `statements` of which the first commits it.
+fn run_and_damage(cluster: &mut Cluster, client: &mut postgres::Client, statements: &[&str]) {
     let (mut workers, stopped): (Vec<_>, Vec<_>) =
         cluster.workers.iter_mut().partition(|it| it.pid().is_some());
     let stores = Vec::from_iter(workers.iter().map(|it| copy_folder(it)));
-    client.batch_execute("COMMIT").unwrap();
+    statements.iter().for_each(|sql| client.batch_execute(sql).unwrap());
     workers.iter_mut().for_each(|worker| worker.kill().unwrap());
     for (worker, store) in workers.iter_mut().zip(stores) {
         restore_folder(worker, &store);

@@ -35,6 +35,29 @@ fn the_recipe_keeps_later_writes_and_gives_old_rows_the_present_columns() {
 }
 
 #[test]
+fn the_recipe_brings_back_no_row_that_was_deleted_after_the_damaged_write() {
+    let (mut cluster, mut client) = with_items();
+    copy_items(&mut client, 0);
+    stage_update(&mut client, "");
+    let later = [
+        "COMMIT",
+        "DELETE FROM items WHERE id <= 400",
+        "UPDATE items SET id = id + 1000000 WHERE id <= 800",
+        "INSERT INTO items SELECT generate_series(1, 200)",
+    ];
+    run_and_damage(&mut cluster, &mut client, &later);
+    wait_until_all_lack_rows(&cluster);
+
+    let copies = copy_each_folder(&mut cluster);
+    let rows = salvage(&copies, &[]).expect(3, "have lost part of a write");
+    let left = (1..=200).chain(801..=ROWS).chain(1_000_401..=1_000_800);
+    assert!(by_id(&rows).keys().copied().eq(left));
+
+    copies.iter().for_each(|copy| _ = fs::remove_dir_all(copy.join("log-copy")));
+    salvage(&copies, &[]).expect(1, "in no folder's log");
+}
+
+#[test]
 fn the_recipe_stops_if_the_damaged_write_has_changed_keys() {
     let (mut cluster, mut client) = with_items();
     copy_items(&mut client, 0);
