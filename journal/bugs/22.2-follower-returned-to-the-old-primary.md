@@ -10,6 +10,6 @@
 
 **Cost.** A failover that loses a write, a restore or `pg_upgrade` stops the follower until an operator acts. Format 5 records the last write.
 
-**Left.** A server that is restored on the same timeline without Weir's slot, and has written past Weir's position, looks like one whose slot was dropped. It is copied. An independent test showed that a refusal lapsed in the same way. It now lasts, unless another error has replaced it meanwhile, as when the upstream is restarted.
+A server that was restored on the same timeline [needed more](new-restored-upstream-passed-for-a-lost-slot.md).
 
 **Test.** `neither_a_restart_nor_a_cutover_goes_back_to_the_old_primary`, `a_failover_that_loses_a_write_waits_for_the_operator` in `crates/weir/tests/upstream/history.rs`.

@@ -153,6 +153,9 @@ pub struct Subscription {
     /// Whether the upstream would keep any amount of its log for the slot.
     #[serde(default, with = "weir_format::Since::<5>")]
     pub is_log_unbounded: bool,
+    /// When the last server that was known to have all its writes had started. While that runs, it cannot go back.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub server_start: Option<Arc<str>>,
 }
 
 /// A change to one subscription.
@@ -210,6 +213,8 @@ pub enum ApplierCommand {
     NoteWait(Option<Arc<str>>),
     /// Sets [`is_log_unbounded`](Subscription::is_log_unbounded). It came with format 5.
     NoteLogUnbounded(bool),
+    /// Sets [`server_start`](Subscription::server_start). It came with format 5.
+    NoteServer(Arc<str>),
 }
 
 /// Every subscription of a cluster.
@@ -310,6 +315,7 @@ impl Subscription {
             last_write: None,
             copy_awaits: None,
             is_log_unbounded: false,
+            server_start: None,
         }
     }
 
@@ -320,6 +326,7 @@ impl Subscription {
             ApplierCommand::NoteDefaults(text) => return self.defaults = Some(text.clone()),
             ApplierCommand::NoteWait(what) => return self.copy_awaits.clone_from(what),
             ApplierCommand::NoteLogUnbounded(is_so) => return self.is_log_unbounded = *is_so,
+            ApplierCommand::NoteServer(start) => return self.server_start = Some(start.clone()),
             ApplierCommand::Restart(slot, lsn, unreadable) => {
                 self.last_write = None;
                 (self.slot, self.as_of, self.last_commit) = (Some(slot.clone()), None, None);

@@ -86,6 +86,7 @@ async fn start(term: &Term, subscription: &Subscription, history: History) -> Re
     if let Some(slot) = &subscription.slot {
         fault = history::check_slot(term, subscription, slot, (&mut connection, fault)).await?;
     }
+    history::note_server(term).await?;
     // Once they are known, that is tried again beside the applier, and is no reason not to follow.
     let refreshed = Defaults::refresh(term, &mut connection).await;
     refreshed.err().filter(|_| subscription.defaults.is_none()).map_or(Ok(()), Err)?;

@@ -1,12 +1,14 @@
 //! Whether the server that a term has reached goes on from what the subscription has applied.
 //!
 //! If its slot does, the applier goes on. If only its history does, all tables are copied again. **If that lacks a write
-//! which Weir has, nothing is done,** since Weir may have the only copy, until an operator asks for a new one.
+//! which Weir has, or may, nothing is done,** since Weir may have the only copy, until an operator asks for a new one.
 
 use std::convert::Infallible;
 
 use tokio::time::sleep;
-use weir_cluster::{Lsn, ReplicationSlot, Subscription, UpstreamCommit, UpstreamPosition};
+use weir_cluster::{
+    ApplierCommand, Lsn, ReplicationSlot, Subscription, UpstreamCommit, UpstreamPosition,
+};
 use weir_expr::quote_ident;
 use weir_types::{Error, Result};
 
@@ -122,18 +124,25 @@ pub async fn check_slot(
         return Ok(fault);
     }
     let sql = format!(
-        "SELECT confirmed_flush_lsn FROM pg_replication_slots \
-         WHERE slot_name = {} AND database = current_database() AND plugin = 'pgoutput' AND wal_status <> 'lost'",
+        "SELECT coalesce(confirmed_flush_lsn, '0/0'), wal_status <> 'lost' FROM pg_replication_slots \
+         WHERE slot_name = {} AND database = current_database() AND plugin = 'pgoutput'",
         literal(&slot.name)
     );
-    let Some(confirmed) = connection.query(&sql).await?.concat().pop() else {
+    let (confirmed, is_usable) = match &connection.query(&sql).await?.concat()[..] {
+        [confirmed, is_usable] => (parse_lsn(confirmed)?, is_usable == "t"),
+        _ => (Lsn(0), false),
+    };
+    let written = last_write(subscription);
+    if !is_usable {
         // A server that has gone back passes the subscription's position in time, and its log then shows nothing.
-        if is_waiting_for_operator(subscription) {
-            return Err(loss(term, "it had gone back in time, and has written on"));
+        if confirmed <= written.lsn && may_have_gone_back(term, subscription) {
+            return Err(loss(
+                term,
+                "it has restarted without Weir's slot, so it may have been restored, and has written on",
+            ));
         }
         return Ok(fault.or(Some("the replication slot was lost")));
-    };
-    let confirmed = parse_lsn(&confirmed)?;
+    }
     if confirmed > subscription.position.lsn {
         return Ok(Some("the replication slot has skipped some changes"));
     }
@@ -151,7 +160,6 @@ pub async fn check_slot(
     if fault.is_none() && ends_with(subscription.position, subscription.last_commit).await? {
         return Ok(None);
     }
-    let written = last_write(subscription);
     let after = UpstreamPosition { lsn: written.lsn, changes: 1 };
     match written.lsn < confirmed || ends_with(after, Some(written)).await? {
         true => Ok(Some(GONE_BACK)),
@@ -159,10 +167,35 @@ pub async fn check_slot(
     }
 }
 
+/// When the server of `term` started.
+fn server_start(term: &Term) -> &str {
+    &term.choice.get().expect("an applier has chosen its server").started
+}
+
+/// Whether the server has started since it was last seen to have the writes of a `subscription`.
+fn may_have_gone_back(term: &Term, subscription: &Subscription) -> bool {
+    match &subscription.server_start {
+        Some(known) => **known != *server_start(term),
+        None => is_waiting_for_operator(subscription),
+    }
+}
+
+/// Records that the server of `term` has every write that Weir is to keep.
+pub async fn note_server(term: &Term) -> Result<()> {
+    let (head, start) = (term.gateway.stream().head().outline(), server_start(term));
+    let known = head.state.subscriptions.get(term.id).and_then(|it| it.server_start.as_deref());
+    if term.has_format_5() && known != Some(start) {
+        term.record(ApplierCommand::NoteServer(start.into())).await?;
+    }
+    Ok(())
+}
+
 /// Ends once the term's host leads to another server. Its open connections would stay with the old one.
 pub async fn watch(term: Term) -> Result<Infallible> {
     loop {
         sleep(REDIAL_INTERVAL).await;
+        // The format may have been raised.
+        note_server(&term).await?;
         term.server()?.check_not_replaced(&term.gateway).await?;
     }
 }

@@ -32,7 +32,8 @@ pub type Choice = Arc<OnceCell<Primary>>;
 pub struct Primary {
     host: (String, Address),
     pub history: History,
-    started: String,
+    /// When it started, as it prints that.
+    pub started: String,
 }
 
 impl Primary {

@@ -20,10 +20,21 @@ impl Pair {
 
     /// Makes `other` a primary on a new timeline, with all that the upstream has by now.
     fn promote_copy(&self, other: &mut Postgres) {
+        self.start_from_backup(other, r#"touch "$0/standby.signal""#);
+        assert_eq!(
+            answer(&mut other.connect().unwrap(), "SELECT pg_promote(true, 120)").unwrap(),
+            "t"
+        );
+    }
+
+    /// Starts `other` from a backup of the upstream, once a shell has run `prepare`.
+    fn start_from_backup(&self, other: &mut Postgres, prepare: &str) {
         other.crash();
-        let script = r#"rm -r "$0"/*; pg_basebackup -d "$1" -D "$0" -N -c fast; touch "$0/standby.signal"; chown -R --reference="$0" "$0""#;
+        let script = format!(
+            r#"rm -r "$0"/*; pg_basebackup -d "$1" -D "$0" -N -c fast; {prepare}; chown -R --reference="$0" "$0""#
+        );
         let mut shell = Command::new("sh");
-        shell.args(["-ec", script]).arg(other.data_folder());
+        shell.args(["-ec", &script]).arg(other.data_folder());
         assert!(
             shell
                 .arg(format!("postgres://weir@{}/weir", self.postgres.sql()))
@@ -32,10 +43,6 @@ impl Pair {
                 .success()
         );
         other.restart().unwrap();
-        assert_eq!(
-            answer(&mut other.connect().unwrap(), "SELECT pg_promote(true, 120)").unwrap(),
-            "t"
-        );
     }
 
     /// A follower of an address that can be pointed at the other server, which is stopped.
@@ -124,6 +131,32 @@ fn a_failover_that_loses_a_write_waits_for_the_operator() {
     pair.here("RESET weir.max_staleness");
     pair.accept_loss();
     pair.there("INSERT INTO orders (n) VALUES (7)");
+    pair.assert_same(&["orders"]);
+}
+
+#[test]
+fn a_backup_that_has_written_past_weir_is_not_taken_for_a_server_that_lost_its_slot() {
+    let (mut pair, link, mut second) = Pair::behind_a_link();
+    pair.cluster.await_newest_format().unwrap();
+    pair.start_from_backup(&mut second, "true");
+    pair.there(MORE);
+    assert_eq!(pair.here(COUNT), "101");
+    pair.upstream = second.connect().unwrap();
+    for _ in 0..3 {
+        pair.there("UPDATE orders SET n = n + 1; SELECT pg_switch_wal()");
+    }
+    pair.postgres.crash();
+    link.point_at(second.sql());
+    pair.await_error("may have been restored");
+    // No other failure makes it forget.
+    second.crash();
+    pair.await_answer("SELECT last_error LIKE '%restored%' FROM weir_subscriptions", "f");
+    second.restart().unwrap();
+    pair.upstream = second.connect().unwrap();
+    pair.await_error("may have been restored");
+    assert_eq!(pair.here(&format!("SET weir.max_staleness = '1h'; {COUNT}")), "101");
+    pair.here("RESET weir.max_staleness");
+    pair.accept_loss();
     pair.assert_same(&["orders"]);
 }
 
