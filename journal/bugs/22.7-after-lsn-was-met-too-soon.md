@@ -10,6 +10,6 @@
 
 **Cost.** A round trip for the first read after each new value. A new value cannot be met while the upstream is down.
 
-**Left.** `pg_last_wal_replay_lsn()` has no barrier. For one round it can pass a migration whose commit was being flushed during the probe, and as on any standby it names no timeline.
+`pg_last_wal_replay_lsn()` [needed another fix](new-replay-lsn-passed-a-migration.md). As on any standby, it names no timeline.
 
 **Test.** `no_position_passes_a_migration_that_weir_has_yet_to_see`, `a_failover_that_loses_a_write_waits_for_the_operator` in `crates/weir/tests/upstream/history.rs`.

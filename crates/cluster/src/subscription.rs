@@ -156,6 +156,10 @@ pub struct Subscription {
     /// When the last server that was known to have all its writes had started. While that runs, it cannot go back.
     #[serde(default, with = "weir_format::Since::<5>")]
     pub server_start: Option<Arc<str>>,
+    /// Its position as clients are shown it. Whoever read this or less from the upstream after a commit has that commit here,
+    /// even if it is a migration, which the stream does not show.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub replayed: Option<Lsn>,
 }
 
 /// A change to one subscription.
@@ -202,6 +206,9 @@ pub enum ApplierCommand {
         /// Its new [`last_write`](Subscription::last_write).
         #[serde(default, with = "weir_format::Since::<5>")]
         last_write: Option<UpstreamCommit>,
+        /// The least that it has [`replayed`](Subscription::replayed).
+        #[serde(default, with = "weir_format::Since::<5>")]
+        replayed: Option<Lsn>,
     },
     /// Sets [`copied_rows`](Subscription::copied_rows).
     Copied(u64, u64),
@@ -316,6 +323,7 @@ impl Subscription {
             copy_awaits: None,
             is_log_unbounded: false,
             server_start: None,
+            replayed: None,
         }
     }
 
@@ -328,13 +336,21 @@ impl Subscription {
             ApplierCommand::NoteLogUnbounded(is_so) => return self.is_log_unbounded = *is_so,
             ApplierCommand::NoteServer(start) => return self.server_start = Some(start.clone()),
             ApplierCommand::Restart(slot, lsn, unreadable) => {
-                self.last_write = None;
+                (self.last_write, self.replayed) = (None, None);
                 (self.slot, self.as_of, self.last_commit) = (Some(slot.clone()), None, None);
                 self.position = UpstreamPosition { lsn: *lsn, changes: 0 };
                 Some(unreadable)
             }
-            ApplierCommand::Advance { to, last_commit, as_of, unreadable, last_write, .. } => {
-                self.last_write = *last_write;
+            ApplierCommand::Advance {
+                to,
+                last_commit,
+                as_of,
+                unreadable,
+                last_write,
+                replayed,
+                ..
+            } => {
+                (self.last_write, self.replayed) = (*last_write, self.replayed.max(*replayed));
                 self.last_commit = last_commit.or(self.last_commit);
                 (self.position, self.as_of) = (*to, *as_of);
                 unreadable.as_ref()
@@ -377,10 +393,10 @@ mod tests {
 
     fn advance(term: u64, lsns: [u64; 2]) -> SubscriptionCommand {
         let [from, to] = lsns.map(|lsn| UpstreamPosition { lsn: Lsn(lsn), changes: 0 });
-        let (last_commit, as_of, unreadable, last_write) = Default::default();
+        let (last_commit, as_of, unreadable, last_write, replayed) = Default::default();
         InTerm(
             term,
-            ApplierCommand::Advance { from, to, last_commit, as_of, unreadable, last_write },
+            ApplierCommand::Advance { from, to, last_commit, as_of, unreadable, last_write, replayed },
         )
     }
 

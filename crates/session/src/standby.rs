@@ -33,7 +33,8 @@ impl Session {
     pub(crate) fn recovery(&self, step: &Step) -> Recovery {
         let mut all = self.own_subscriptions(step);
         let Some(first) = all.next() else { return Recovery::Primary(step.position.0) };
-        let (mut lsn, mut time) = (first.as_of.map(|_| first.position.lsn.0), first.as_of);
+        let replayed = first.replayed.unwrap_or(first.position.lsn);
+        let (mut lsn, mut time) = (first.as_of.map(|_| replayed.0), first.as_of);
         for other in all {
             (lsn, time) = (None, time.min(other.as_of));
         }

@@ -70,6 +70,8 @@ pub struct Applier {
     pub as_of: Option<i64>,
     /// The last commit that its tables may have rows from.
     pub last_write: UpstreamCommit,
+    /// See [`Subscription::replayed`](weir_cluster::Subscription::replayed).
+    replayed: Option<Lsn>,
     goals: VecDeque<Goal>,
     horizon: Option<Horizon>,
     unpublished: Vec<Unpublished>,
@@ -118,6 +120,7 @@ impl Applier {
             position,
             as_of: None,
             last_write: history::last_write_before(position.lsn),
+            replayed: None,
             goals: VecDeque::new(),
             horizon: None,
             unpublished: Vec::new(),
@@ -237,7 +240,9 @@ impl Applier {
         self.note_write(
             self.feed.last_write(progress.events + usize::from(progress.meets_truncate)),
         );
-        self.commit(changes, (progress.position, as_of), step.position).await?;
+        let earlier = self.replayed.replace(progress.position.lsn.min(probe.settled));
+        let committed = self.commit(changes, (progress.position, as_of), step.position).await;
+        committed.inspect_err(|_| self.replayed = earlier)?;
         self.feed.consume(progress.events);
         for waiter in self.goals.drain(..reached).flat_map(|goal| goal.waiters) {
             let _ = waiter.send(self.recorded.changed);
@@ -274,6 +279,7 @@ impl Applier {
             as_of,
             unreadable: unreadable.cloned().map(Arc::new),
             last_write: self.term.has_format_5().then_some(self.last_write),
+            replayed: self.replayed.filter(|_| self.term.has_format_5()),
         }
     }
 

@@ -12,6 +12,12 @@ use crate::slot::parse_lsn;
 use crate::term::Term;
 use crate::wire::{Connection, lost, malformed, number};
 
+/// Whether no transaction may be changing the database's schema. One keeps its locks until others can see its commit.
+const IS_AT_REST: &str =
+    "NOT EXISTS (SELECT FROM pg_locks WHERE granted AND locktype IN ('relation', 'object')
+    AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')
+    AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))";
+
 /// What one probe found.
 pub struct Probe {
     /// The probe began after this time, on the cluster's clock.
@@ -20,6 +26,9 @@ pub struct Probe {
     pub end: Lsn,
     /// The upstream sends nothing past this yet.
     pub flushed: Lsn,
+    /// Whoever has read this position or less after a commit has had that seen. A commit is flushed before it can be seen,
+    /// and acknowledged after. So this is `flushed` if none can be in between, and otherwise just before.
+    pub settled: Lsn,
     /// The transactions whose DDL it has seen.
     pub visible: Visibility,
 }
@@ -36,6 +45,9 @@ pub struct Prober {
     /// The upstream's snapshot at the last probe, and the [`DIGEST`] of its schema there.
     snapshot: String,
     pub digest: String,
+    /// What the last probe found flushed, and settled.
+    flushed: Lsn,
+    settled: Lsn,
     /// About the least that a probe has lately taken. The rest is mostly a wait for a processor, and costs the upstream nothing.
     pub cost: Duration,
 }
@@ -62,7 +74,8 @@ impl Prober {
         let prepare = format!(
             "SET lock_timeout = '1s';
              SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0;
-             PREPARE log AS SELECT pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn(), {IS_AWAITED};
+             PREPARE log(pg_lsn) AS SELECT pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn(), {IS_AWAITED},
+                 age('3'::xid)::int8 + 3, CASE WHEN pg_current_wal_flush_lsn() = $1 THEN {IS_AT_REST} END;
              PREPARE digest(text) AS SELECT now, CASE WHEN now <> $1 THEN ({DIGEST}) END
                  FROM CAST(pg_current_snapshot() AS text) now"
         );
@@ -71,15 +84,19 @@ impl Prober {
             connection,
             snapshot: String::new(),
             digest: String::new(),
+            flushed: Lsn(0),
+            settled: Lsn(0),
             cost: PROBE_TIMEOUT,
         })
     }
 
     /// `time` must have passed on the cluster's clock.
     pub async fn probe(&mut self, time: i64) -> Result<Probe> {
-        let (began, sql) =
-            (Instant::now(), format!("EXECUTE log; EXECUTE digest({})", literal(&self.snapshot)));
-        let [end, flushed, is_awaited, snapshot, digest] =
+        // Listing the locks is costly, so it is done only if the log stands still beside an open transaction.
+        let stuck = if self.settled < self.flushed { self.flushed } else { Lsn(0) };
+        let sql = format!("EXECUTE log('{stuck}'); EXECUTE digest({})", literal(&self.snapshot));
+        let began = Instant::now();
+        let [end, flushed, is_awaited, next_xid, is_at_rest, snapshot, digest] =
             timeout(PROBE_TIMEOUT, self.connection.values(&sql)).await.map_err(lost)??;
         if is_awaited == "t" {
             return Err(awaited());
@@ -89,7 +106,11 @@ impl Prober {
         if !digest.is_empty() {
             self.digest = digest;
         }
-        Ok(Probe { time, end: parse_lsn(&end)?, flushed: parse_lsn(&flushed)?, visible })
+        let (flushed, next_xid) = (parse_lsn(&flushed)?, number::<i64>(&next_xid)? as u32);
+        let has_seen_all = visible.running.is_empty() && visible.covers(next_xid.wrapping_sub(1));
+        let settled = if has_seen_all || is_at_rest == "t" { flushed } else { Lsn(flushed.0 - 1) };
+        (self.flushed, self.settled) = (flushed, self.settled.max(settled));
+        Ok(Probe { time, end: parse_lsn(&end)?, flushed, settled: self.settled, visible })
     }
 
     /// Leaves any change of the schema since `digest` for the next probe to find. Says whether there has been none.

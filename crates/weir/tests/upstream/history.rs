@@ -203,3 +203,36 @@ fn no_position_passes_a_migration_that_weir_has_yet_to_see() {
         assert_eq!(pair.here("SELECT n FROM orders"), n.to_string());
     }
 }
+
+#[test]
+fn the_replayed_position_stops_short_of_a_commit_that_cannot_be_seen_yet() {
+    const WAITING: &str = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+    let mut pair = Pair::managing(ORDERS);
+    pair.cluster.await_newest_format().unwrap();
+    pair.there("ALTER SYSTEM SET synchronous_standby_names = 'absent'");
+    pair.postgres.crash();
+    pair.postgres.restart().unwrap();
+    pair.upstream = pair.postgres.connect().unwrap();
+    pair.assert_same(&["orders"]);
+    let [mut idle, mut migrator] = [(); 2].map(|()| pair.postgres.connect().unwrap());
+    idle.batch_execute("BEGIN; SELECT pg_current_xact_id()").unwrap();
+    let migration = std::thread::spawn(move || {
+        migrator
+            .batch_execute("SET synchronous_commit = on; ALTER TABLE orders ADD more int")
+            .unwrap()
+    });
+    pair.await_there(&format!("SELECT count(*) {WAITING}"), "1");
+    let has_passed = |what: &str, lsn: &str| {
+        format!("SELECT pg_wal_lsn_diff({what}, '{lsn}') >= 0 FROM weir_subscriptions")
+    };
+    let lsn = pair.there("SELECT pg_current_wal_flush_lsn()");
+    pair.await_answer(&has_passed("lsn", &lsn), "t");
+    let replayed = pair.here("SELECT pg_last_wal_replay_lsn()");
+    assert_eq!(pair.there(&format!("SELECT '{replayed}' < pg_current_wal_flush_lsn()")), "t");
+
+    pair.there(&format!("SELECT pg_cancel_backend(pid) {WAITING}"));
+    migration.join().unwrap();
+    let lsn = pair.there("SELECT pg_current_wal_flush_lsn()");
+    pair.await_answer(&has_passed("pg_last_wal_replay_lsn()", &lsn), "t");
+    pair.here("SET weir.consistency = session; SELECT more FROM orders");
+}
