@@ -742,6 +742,24 @@ fn functions_are_restored_and_so_are_orphans_from_while_triggers_were_disabled()
 }
 
 #[test]
+fn a_restore_names_the_foreign_key_of_an_orphan_and_no_other() -> Result<()> {
+    let (dir, _) = backup_of(&[
+        "CREATE TABLE parents (id int PRIMARY KEY)",
+        "CREATE TABLE children (mother int REFERENCES parents, father int REFERENCES parents)",
+        "ALTER TABLE children DISABLE TRIGGER ALL",
+        "INSERT INTO children VALUES (NULL, 7)",
+        "ALTER TABLE children ENABLE TRIGGER ALL",
+    ])?;
+    let target = cluster(1)?;
+    let output = weir("restore", dir.path(), &addresses(&target)).output()?;
+    let said = String::from_utf8(output.stderr)?;
+    assert!(output.status.success() && said.contains("children_father_fkey"), "{said}");
+    let invalid = "SELECT string_agg(conname, ' ') FROM pg_constraint WHERE NOT convalidated";
+    assert_eq!(value(&mut target.workers[0].connect()?, invalid), "children_father_fkey");
+    Ok(())
+}
+
+#[test]
 fn rows_that_a_check_on_the_clock_would_now_refuse_are_restored() -> Result<()> {
     let (dir, expected) = backup_of(&[
         "CREATE TABLE tokens (id int PRIMARY KEY CHECK (id > 0),

@@ -161,12 +161,19 @@ pub(super) fn is_restore(call: &CallStmt) -> bool {
     matches!(name.as_deref(), Some([BEGIN | FINISH]))
 }
 
-/// Whether `call` is the second, for an image that is not verified.
+/// Whether `call` is the second, for an image that does not vouch for all its rows.
 pub(super) fn finishes_unverified(call: &CallStmt) -> bool {
     let call =
         call.funccall.as_ref().filter(|it| ast::names(&it.funcname).is_ok_and(|it| it == [FINISH]));
     let image = call.and_then(|call| Image::decode(&ast::constant_text(call.args.first()?)?).ok());
-    image.is_some_and(|image| !image.is_verified)
+    image.is_some_and(|image| {
+        !image.is_verified || image.tables().flat_map(|it| &it.foreign_keys).any(was_suspended)
+    })
+}
+
+/// Whether `key` is in force and called valid, though rows may have been written without it.
+fn was_suspended(key: &ForeignKey) -> bool {
+    key.has_skipped && !(key.skips_checks || key.skips_actions || key.not_valid)
 }
 
 impl Editor {
@@ -279,7 +286,8 @@ impl Editor {
                 });
                 let references = new.expect("a foreign key refers to a user's index").id;
                 self.index_references(table.id, &key.columns)?;
-                let key = ForeignKey { references, ..key.clone() };
+                let has_skipped = key.has_skipped && !was_suspended(key);
+                let key = ForeignKey { references, has_skipped, ..key.clone() };
                 self.edit_table(table.id, |table| table.foreign_keys.push(key));
             }
         }
