@@ -396,7 +396,15 @@ mod tests {
         let (last_commit, as_of, unreadable, last_write, replayed) = Default::default();
         InTerm(
             term,
-            ApplierCommand::Advance { from, to, last_commit, as_of, unreadable, last_write, replayed },
+            ApplierCommand::Advance {
+                from,
+                to,
+                last_commit,
+                as_of,
+                unreadable,
+                last_write,
+                replayed,
+            },
         )
     }
 

@@ -155,8 +155,9 @@ fn rate(signature: &Signature) -> u64 {
         "to_char" | "zoned to_char" => 128,
         "||" if signature.result == Slot::Array => USUAL_RATE,
         // These copy or scan many bytes at a time.
-        "||" | "concat" | "length" | "char_length" | "lower" | "upper" | "repeat" | "left"
-        | "right" | "substr" | "starts_with" | "~~" | "!~~" | "~~*" | "!~~*" => 1,
+        "||" | "concat" | "length" | "char_length" | "lower" | "upper" | "older upper"
+        | "repeat" | "left" | "right" | "substr" | "starts_with" | "~~" | "!~~" | "~~*"
+        | "!~~*" => 1,
         "md5" | "sha256" | "strpos" | "position" => 2,
         _ => USUAL_RATE,
     }
@@ -202,6 +203,12 @@ impl Function {
         let id = self.signature().id;
         let may_have_twin = id.contains("timestamptz") || id.starts_with("to_timestamp");
         may_have_twin.then(|| Self::find(&format!("zoned {}, text)", id.trim_end_matches(')'))))?
+    }
+
+    /// If it makes capitals, the function that takes the letters which have none as a last argument.
+    pub(crate) fn older(self) -> Option<Self> {
+        let is_one = matches!(self.signature().id, "upper(text)" | "initcap(text)");
+        is_one.then(|| Self::known(&format!("older {}(text, text)", self.name())))
     }
 
     /// If it goes by cases or classes of characters, its twin that knows only ASCII, as under `COLLATE "C"`.

@@ -27,7 +27,7 @@ mod sum;
 pub use crate::display::with_names;
 pub use accumulator::Accumulator;
 pub use aggregate::{Aggregate, AggregateFunction, Split};
-pub use builtins::{LockFunction, TextUse, quote_ident};
+pub use builtins::{LockFunction, TextUse, quote_ident, small_letters};
 pub use cast::{Cast, CastContext};
 pub use eval::{Context, Effects, evaluate, evaluate_into};
 pub use expr::{Comparison, Expr};

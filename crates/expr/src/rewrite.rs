@@ -323,7 +323,7 @@ impl Expr {
     pub fn takes_any_value(&self) -> bool {
         !self.contains(&|expr| match expr {
             Self::Call(function, _) => match function.name() {
-                "lower" | "upper" | "md5" => false,
+                "lower" | "upper" | "older upper" | "md5" => false,
                 "->" | "->>" => *function.signature().param(0) != Slot::Exactly(Type::Jsonb),
                 _ => true,
             },

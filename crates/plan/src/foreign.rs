@@ -55,6 +55,9 @@ pub struct DefaultCollation {
     /// That of its database.
     #[serde(default, with = "weir_format::Since::<5>")]
     pub encoding: Encoding,
+    /// The letters that have a capital only in a later Unicode than its own, if there are any.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub uncapitalized: Option<Arc<str>>,
 }
 
 /// The encoding that text has at an upstream. Of two, the one that rules out more is the greater.
@@ -99,7 +102,13 @@ impl DefaultCollation {
     pub fn and(&self, other: &DefaultCollation) -> DefaultCollation {
         let foreign = self.foreign.clone().max(other.foreign.clone());
         let encoding = (&self.encoding).max(&other.encoding).clone();
-        DefaultCollation { is_ascii: self.is_ascii && other.is_ascii, foreign, encoding }
+        let uncapitalized = self.uncapitalized.clone().max(other.uncapitalized.clone());
+        DefaultCollation {
+            is_ascii: self.is_ascii && other.is_ascii,
+            foreign,
+            encoding,
+            uncapitalized,
+        }
     }
 }
 

@@ -44,7 +44,8 @@ pub fn default_of(shape: &Shape) -> DefaultCollation {
         Some("SQL_ASCII") => Encoding::Bytes,
         Some(name) => Encoding::Converted(name.to_owned()),
     };
-    DefaultCollation { is_ascii: ascii.is_some(), foreign, encoding }
+    let uncapitalized = shape.locale.as_ref().and_then(|it| it.uncapitalized.clone());
+    DefaultCollation { is_ascii: ascii.is_some(), foreign, encoding, uncapitalized }
 }
 
 fn of_column(column: &ColumnShape, shape: &Shape) -> Option<Arc<Foreign>> {
@@ -99,7 +100,8 @@ fn mended(table: &Table, shape: &Shape, id: SubscriptionId, state: &ClusterState
     let asks_for_c = state.subscriptions.get(id).is_some_and(|it| it.definition.asks_for_c);
     let mut new = marked(table, shape, asks_for_c);
     if state.format.0 < 5 {
-        (new.row_security, new.default_collation.encoding) = Default::default();
+        let DefaultCollation { encoding, uncapitalized, .. } = &mut new.default_collation;
+        (new.row_security, *encoding, *uncapitalized) = Default::default();
     }
     (state.format.0 >= FORMAT_AFTER_0_3 && new != *table).then_some(new)
 }
@@ -109,6 +111,7 @@ pub fn stage(editor: &mut Editor, shape: &Shape, id: SubscriptionId) -> Result<(
     let old = editor.table(shape)?;
     let Some(new) = mended(&old, shape, id, &editor.draft().origin().state) else { return Ok(()) };
     let has_other_cases = new.default_collation.is_ascii != old.default_collation.is_ascii
+        || new.default_collation.uncapitalized != old.default_collation.uncapitalized
         || new.columns.iter().zip(&old.columns).any(|(new, old)| new.is_ascii != old.is_ascii);
     editor.remark(new)?;
     // An index whose expression now means something else is made again, as any missing one is.

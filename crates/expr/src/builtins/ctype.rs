@@ -72,6 +72,11 @@ impl Ctype {
     }
 }
 
+/// The letters beyond ASCII that have a capital.
+pub fn small_letters() -> String {
+    ('\u{80}'..'\u{20000}').filter(|&it| Ctype::Unicode.upper(it) != it).collect()
+}
+
 fn map(text: &str, f: impl FnMut(char) -> char) -> String {
     fuel::count(CASE_FUEL * text.len() as u64);
     text.chars().map(f).collect()

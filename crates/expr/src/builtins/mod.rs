@@ -7,6 +7,7 @@
 
 mod array;
 mod assign;
+pub use ctype::small_letters;
 pub(crate) mod bits;
 mod calendar;
 mod catalog;

@@ -25,6 +25,8 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("lower(text) -> text", |a| ok(a.ctype.lowercase(a.text(0)))),
     strict("upper(text) -> text", |a| ok(a.ctype.uppercase(a.text(0)))),
     strict("initcap(text) -> text", |a| ok(a.ctype.initcap(a.text(0)))),
+    strict("older upper(text, text) -> text", |a| ok(sparing(a, a.ctype.uppercase(a.text(0))))),
+    strict("older initcap(text, text) -> text", |a| ok(sparing(a, a.ctype.initcap(a.text(0))))),
     strict("substr(text, int4, int4?) -> text", substring),
     strict("substring(text, int4, int4?) -> text", substring),
     strict("left(text, int4) -> text", |a| ok(split_at(a.text(0), a.int(1), a.int(1) < 0).0)),
@@ -326,4 +328,14 @@ fn decode_base64(text: &str) -> Result<Value> {
 
 fn unknown_encoding(a: Args) -> Error {
     invalid(format!("unrecognized encoding: \"{}\"", a.text(1)))
+}
+
+/// `changed`, which has a character for each of the first argument's, but with the letters of the second left as they were.
+fn sparing(a: Args, changed: String) -> String {
+    let (text, letters) = (a.text(0), a.text(1));
+    if text.is_ascii() {
+        return changed;
+    }
+    let pairs = text.chars().zip(changed.chars());
+    pairs.map(|(old, new)| if letters.contains(old) { old } else { new }).collect()
 }

@@ -52,7 +52,8 @@ const INTERNAL: [&str; 30] = [
 fn functions() -> Vec<Function> {
     let is_named = |function: &Function| {
         let name = function.name();
-        let is_twin = ["zoned ", "ascii ", "rounded "].iter().any(|it| name.starts_with(it));
+        let is_twin =
+            ["zoned ", "ascii ", "rounded ", "older "].iter().any(|it| name.starts_with(it));
         // The rows of `json_each` and its kin are records, which the binder gives a type.
         !is_twin && !name.contains("each") && name != "time rounded" && !INTERNAL.contains(&name)
     };

@@ -39,6 +39,8 @@ pub struct Resolver {
     pub used_zone: bool,
     /// Whether the call at hand is under `COLLATE "C"`.
     pub is_ascii: bool,
+    /// The letters that have no capital under its collation, though they have one here.
+    pub uncapitalized: Option<std::sync::Arc<str>>,
     /// Whether another locale's cases or classes of characters could have given a call another result.
     pub used_cases: bool,
     /// The most that a call has gone by of its text.
@@ -405,6 +407,12 @@ impl Resolver {
         self.used_cases |= crate::builtins::goes_by_cases(function, &args);
         self.text_use = self.text_use.max(crate::builtins::text_use(function, &args));
         crate::builtins::guard_pattern(function, &mut args, folded);
+        if let Some(letters) = &self.uncapitalized
+            && let Some(twin) = function.older()
+        {
+            args.push(Expr::literal(&**letters));
+            return Ok((self.call(twin, args), ty));
+        }
         Ok((self.call(function, args), ty))
     }
 

@@ -292,6 +292,8 @@ impl Binder<'_> {
     fn choose_cases(&mut self) {
         let Collations { call, default, .. } = &self.collations;
         let Collation { strength, is_ascii, .. } = call.borrow().strongest;
+        self.resolver.uncapitalized =
+            default.borrow().as_ref().and_then(|it| it.uncapitalized.clone());
         self.resolver.is_ascii = match strength {
             Strength::Explicit => is_ascii,
             _ if self.catalog.namespaces().is_ascii() => true,

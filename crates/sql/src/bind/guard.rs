@@ -20,8 +20,21 @@ use crate::symbol::{Level, Symbol};
 const MAX_OUTER_OPERATORS: usize = 128;
 
 /// Common functions that no data can make fail, and which so need no guard.
-const HARMLESS: [&str; 12] =
-    ["lower", "upper", "length", "||", "->", "->>", "#>", "#>>", "@>", "<@", "?", "nullif"];
+const HARMLESS: [&str; 13] = [
+    "lower",
+    "upper",
+    "older upper",
+    "length",
+    "||",
+    "->",
+    "->>",
+    "#>",
+    "#>>",
+    "@>",
+    "<@",
+    "?",
+    "nullif",
+];
 
 impl Binder<'_> {
     /// Guards `subquery`, which is reached only if each of `conditions` in turn is true. `args`

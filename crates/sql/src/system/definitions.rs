@@ -143,7 +143,7 @@ pub(crate) fn index_items(key: &Key, at: &Viewpoint, pretty: bool) -> Printed<Ve
             let column = &table.columns[number];
             let text = generated(column, table, at, pretty)?;
             let is_call = matches!(&column.generated.as_ref().ok_or(None)?.expr,
-                Expr::Call(function, _) if text.starts_with(&format!("{}(", function.name())));
+                Expr::Call(function, args) if text.starts_with(&format!("{}(", as_written(function.name(), args).0)));
             Ok(if is_call { text } else { format!("({text})") })
         }
         _ => Ok(quote_ident(&described.name)),
@@ -476,9 +476,10 @@ impl Writer<'_> {
     }
 }
 
-/// A call's name and arguments, without the time zone that the resolver may have added.
+/// A call's name and arguments, without the time zone or the letters that the resolver may have added.
 fn as_written<'a>(name: &'a str, args: &'a [Expr]) -> (&'a str, &'a [Expr]) {
-    name.strip_prefix("zoned ").map_or((name, args), |name| (name, &args[..args.len() - 1]))
+    let own = name.strip_prefix("zoned ").or(name.strip_prefix("older "));
+    own.map_or((name, args), |name| (name, &args[..args.len() - 1]))
 }
 
 fn literal(value: &Value, ty: Option<&Type>, at: &Viewpoint) -> String {

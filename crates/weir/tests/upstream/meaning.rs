@@ -113,3 +113,31 @@ fn a_read_through_a_view_or_after_an_lsn_is_bound_to_the_upstreams_schema() {
     pair.here(&format!("SET weir.after_lsn = '{lsn}'"));
     assert_eq!(pair.here("SELECT sum(b) FROM orders"), "6");
 }
+
+/// It shows something only beside a C library from before Unicode 16, such as glibc 2.36.
+#[test]
+fn a_letter_has_a_capital_only_if_it_has_one_at_the_upstream() {
+    let mut pair = Pair::apart(
+        crate::small(),
+        "CREATE TABLE words (id int PRIMARY KEY, word text); CREATE INDEX ON words (upper(word));
+         INSERT INTO words VALUES (1, 'ƛɤé'), (2, 'ɤa ßǆ')",
+    );
+    pair.cluster.await_newest_format().unwrap();
+    pair.here(&format!("{} WITH (manage_publication)", pair.subscription()));
+    let view = "VIEW loud AS SELECT id, upper(word) FROM words";
+    pair.here(&format!("CREATE MATERIALIZED {view}"));
+    pair.there(&format!("CREATE {view}"));
+    let reads = [
+        "SELECT upper(word), initcap(word), lower(word), upper(word COLLATE \"C\") FROM words",
+        "SELECT upper('ɤ'), id FROM words WHERE upper(word) = 'ƛɤÉ' OR upper(word) = upper('ɤa ßǆ')",
+        "TABLE loud",
+        "SELECT pg_get_indexdef('words_upper_idx'::regclass)",
+    ];
+    pair.assert_alike(&reads);
+    pair.here("DROP SUBSCRIPTION site");
+    pair.assert_alike(&reads);
+    assert!(
+        pair.here("EXPLAIN SELECT id FROM words WHERE upper(word) = 'A'")
+            .contains("(upper(word)) at")
+    );
+}

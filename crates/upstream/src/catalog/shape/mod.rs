@@ -6,7 +6,7 @@
 
 mod release_0_2;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ use weir_types::{Error, Result, Type};
 
 use super::{
     UNCONVERTIBLE, about_locales, about_publications, check_publications, documents_of_all_tables,
-    fill, is_default, qualified,
+    fill, is_default, literal, qualified,
 };
 use crate::unfit;
 use crate::wire::Connection;
@@ -96,6 +96,9 @@ pub struct Locale {
     /// Whether its cases and classes of characters are those of `C` or of `C.UTF-8`, and whether they are the former.
     pub has_known_cases: bool,
     pub has_ascii_cases: bool,
+    /// For a database's default, the letters that it knows and that have a capital only in Weir's later Unicode.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub uncapitalized: Option<Arc<str>>,
 }
 
 /// A published column. One of a domain has the type beneath that. Every node keeps these, so what is usual is left out.
@@ -240,6 +243,19 @@ pub struct Provisos {
     pub new_partitions: Vec<u32>,
 }
 
+/// See [`Locale::uncapitalized`].
+async fn uncapitalized(connection: &mut Connection) -> Result<Option<Arc<str>>> {
+    static SQL: LazyLock<String> = LazyLock::new(|| {
+        format!(
+            "SELECT string_agg(it, '' ORDER BY it COLLATE \"C\") FROM unnest(string_to_array({}, NULL)) it
+             WHERE CASE WHEN upper(it) = it THEN it ~ '[[:alpha:]]' END",
+            literal(&weir_expr::small_letters())
+        )
+    });
+    let [letters] = connection.values(&SQL).await?;
+    Ok((!letters.is_empty()).then(|| letters.into()))
+}
+
 impl Shape {
     /// Those of all the tables of a subscription.
     pub async fn fetch_all(
@@ -262,8 +278,15 @@ impl Shape {
                 (":object_names", include_str!("../object_names.sql")),
             ],
         );
-        documents_of_all_tables(connection, &about_publications(&sql, &definition.publications))
-            .await
+        let sql = about_publications(&sql, &definition.publications);
+        let mut shapes: Vec<Shape> = documents_of_all_tables(connection, &sql).await?;
+        let default = shapes.first().and_then(|it| it.locale.as_ref());
+        if default.is_some_and(|it| it.has_known_cases && !it.has_ascii_cases) {
+            let letters = uncapitalized(connection).await?;
+            let locales = shapes.iter_mut().filter_map(|it| it.locale.as_mut());
+            locales.for_each(|it| it.uncapitalized.clone_from(&letters));
+        }
+        Ok(shapes)
     }
 
     /// Whether both are of one table of the upstream, whatever its names.
