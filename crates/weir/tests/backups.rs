@@ -725,7 +725,7 @@ fn a_restore_loads_nothing_into_another_cluster() -> Result<()> {
 
 #[test]
 fn functions_are_restored_and_so_are_orphans_from_while_triggers_were_disabled() -> Result<()> {
-    let (dir, expected) = backup_of(&[
+    let (dir, mut expected) = backup_of(&[
         "CREATE FUNCTION twice(n int) RETURNS int RETURN 2 * n",
         "CREATE TABLE parents (id int PRIMARY KEY)",
         "CREATE TABLE children (id int PRIMARY KEY REFERENCES parents)",
@@ -733,6 +733,8 @@ fn functions_are_restored_and_so_are_orphans_from_while_triggers_were_disabled()
         "INSERT INTO children VALUES (1)",
         "ALTER TABLE children ENABLE TRIGGER ALL",
     ])?;
+    let values = expected.values_mut().flatten().flatten().flatten();
+    values.filter(|it| it.starts_with("FOREIGN KEY")).for_each(|key| *key += " NOT VALID");
     let target = cluster(1)?;
     succeeds(weir("restore", dir.path(), &addresses(&target)).output());
     let client = &mut target.workers[0].connect()?;
