@@ -4,7 +4,7 @@
 [Tails](a-tail-of-the-log-on-each-worker.md) and leaps brought the stores together if they had stopped within 8 MiB, five minutes and no move of a shard.
 Four workers that were stopped with 9 MB written in between [needed a backup](bugs/new-uneven-workers-strand-shards.md), though every store was intact.
 
-We had argued that no bound is enough, since a worker would have to keep all that the voters keep, "which makes it a voter". That was wrong. A voter is a node that commits wait for.
+(Writes have since come to [wait for one copy](holders.md).) We had argued that no bound is enough, since a worker would have to keep all that the voters keep, "which makes it a voter". That was wrong. A voter is a node that commits wait for.
 And what the voters keep is bounded already: the log is cut where most replicas of every shard have saved.
 
 **Decision.** Three workers append the stream to files of the voters' own format, from the voters' cut on. Voters whose log is short take the entries back, and each store then replays them as after any restart.

@@ -4,7 +4,7 @@
 Independent tests lost acknowledged writes [by that warning](bugs/20.2-part-of-a-proof.md), and by [a receipt that no rule looked at](bugs/20.3-receipts-showed-a-loss.md).
 
 **Design.** One pure function takes all the evidence, and answers `Complete` or `WaitForForce` (`log/src/voter/recovery/proof/`). Its test goes through 119,700 combinations.
-A proof has a *basis*: most voters' own folders, the word of every worker, or every voter's receipt. Copies of the log that each commit has waited for would be a fourth.
+A proof has a *basis*: most voters' own folders, the word of every worker, or every voter's receipt. [Copies of the log that each commit has waited for](holders.md) came later, as a fourth.
 
 Receipts were not a basis at first. One voter and one worker on old copies, beside two workers with every row, then waited to be forced, where release 0.4 had healed. But a leader notes each write in its receipt before it acknowledges it. A worker that has stopped could at first bear the receipts out. An independent test then lost writes that the voters had made in other folders after that stop, so the worker must have kept running.
 

@@ -11,7 +11,7 @@ They are now in [the manual](../docs/failures.md#what-weir-cannot-detect-or-deci
 
 The other three had not been written down. They are argued, and have no test.
 
-**Snapshots of most voters, together with a power loss.** (This argument assumes that a commit waits for no worker. If it did, the runs would differ, so this is [an open bug](../docs/known-issues.md).) In one run all machines lose power at time T. In another the voters are snapshotted at T, a write is acknowledged, all lose power before any worker has saved it, and the voters return on the snapshots.
+**Snapshots of most voters, together with a power loss.** (This argument assumes that a commit waits for no worker. [Now it does](holders.md), so it holds only if the workers that had synced the write have lost it too.) In one run all machines lose power at time T. In another the voters are snapshotted at T, a write is acknowledged, all lose power before any worker has saved it, and the voters return on the snapshots.
 Every disk is the same in both runs, so a cluster that serves after the first loses the write in the second. The loss is bounded by what no worker had saved: a worker that has the write shows that the log has gone back.
 Copies of the files are different, since they show, and [the voters then wait](vouching-for-the-last-writes.md). Saving the entries sooner on the workers shortens the window, and only waiting for them in each commit would close it.
 

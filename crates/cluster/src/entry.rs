@@ -60,7 +60,9 @@ impl Entry {
 
     /// Whether a client may have been told of it. Entries that only keep time, or say who the nodes are, go on without any.
     pub fn is_write(&self) -> bool {
-        use Command::{Adjust, Drain, Init, Lead, RaiseFormat, Seat, Shrink, Vacate};
+        use Command::{
+            Adjust, Drain, Init, Lead, RaiseFormat, RequireCopies, Seat, Shrink, Vacate,
+        };
         let is_about_nodes = |command: &Command| {
             matches!(
                 command,
@@ -71,6 +73,7 @@ impl Entry {
                     | Vacate { .. }
                     | Seat(_)
                     | RaiseFormat { .. }
+                    | RequireCopies
                     | Lead(_)
             )
         };
@@ -349,6 +352,8 @@ pub enum Command {
     Verified(weir_types::TableId),
     /// Says that no plan is [outdated](crate::ClusterState::has_outdated_plans) any more.
     Rebound,
+    /// Has every later write wait for a worker's copy of the log: see [`ClusterState::requires_copies`](crate::ClusterState::requires_copies).
+    RequireCopies,
 }
 
 impl Command {

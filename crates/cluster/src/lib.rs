@@ -54,7 +54,7 @@ pub use placement::{Adjustment, Member, Placement, Replica, WorkerId};
 pub use report::{Connectivity, Progress, Report, Room};
 pub use roll::Attendance;
 pub use roster::Roster;
-pub use state::{ClusterState, Setting, Settings};
+pub use state::{ClusterState, FORMAT_OF_HOLDERS, Setting, Settings};
 pub use status::{Status, WorkerStatus};
 pub use subscription::{
     ApplierCommand, ConnectionString, Lsn, ReplicationSlot, Subscription, SubscriptionCommand,

@@ -226,11 +226,13 @@ impl ClusterState {
 impl Placement {
     /// The members that a new epoch waits for: all but those that have been drained or given up on, and have no shard left, and those that are forgotten.
     pub fn awaited(&self) -> impl Iterator<Item = &Address> {
-        let members = self
-            .workers
-            .iter()
-            .filter(|(id, it)| (it.up && !it.draining) || self.shards_of(**id).next().is_some());
-        members.filter(|(_, it)| !it.is_forgotten).map(|(_, it)| &it.address)
+        self.workers.iter().filter(|(id, _)| self.awaits(**id)).map(|(_, it)| &it.address)
+    }
+
+    /// Whether the member `worker` is one of [those](Self::awaited).
+    pub fn awaits(&self, worker: crate::WorkerId) -> bool {
+        let it = &self.workers[&worker];
+        !it.is_forgotten && ((it.up && !it.draining) || self.shards_of(worker).next().is_some())
     }
 
     /// Whether the members wait for half of them to hear of a new epoch.

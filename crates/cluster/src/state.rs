@@ -18,6 +18,9 @@ use crate::{
     NewsQuorum, Placement, Roster, RunningMigration, Stamp, StrongLocks, Subscriptions, abridged,
 };
 
+/// The first format in which writes can [wait for a copy](ClusterState::requires_copies).
+pub const FORMAT_OF_HOLDERS: Version = Version(5);
+
 /// How many migrations keep their outcome, for the statements that wait on them.
 const OUTCOMES_REMEMBERED: usize = 256;
 /// How many dropped sequences keep their count of draws.
@@ -89,6 +92,9 @@ pub struct ClusterState {
     /// The storage of each index that [spreads its NULLs](Self::spreads_nulls).
     #[serde(default, with = "weir_format::Since::<5>")]
     pub spread_indexes: Arc<BTreeSet<IndexId>>,
+    /// Whether a write is acknowledged, and enters the stream, only once a worker has synced it too.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub requires_copies: bool,
 }
 
 /// Settings of the whole cluster.
@@ -194,6 +200,9 @@ impl ClusterState {
             Command::RaiseFormat { base, to } => {
                 expect(*to > self.format, "the format has been raised")?;
                 expect(*base == self.placement.version, "the placement has changed")
+            }
+            Command::RequireCopies => {
+                expect(self.format >= FORMAT_OF_HOLDERS, "the format has yet to be raised")
             }
             Command::Drain(address) => self.placement.check_drain(address),
             Command::Shrink(address) => self.placement.check_shrink(address),
@@ -346,6 +355,7 @@ impl ClusterState {
             }
             Command::Adjust { adjustments, .. } => self.adjust(adjustments),
             Command::RaiseFormat { to, .. } => self.raise_format(*to),
+            Command::RequireCopies => self.requires_copies = true,
             Command::Rebound => self.has_outdated_plans = false,
             Command::Verified(table) => {
                 _ = Arc::make_mut(&mut self.unverified_tables).remove(table)

@@ -49,13 +49,27 @@ pub struct Proposal {
     /// Whether it was made again from the stream, which has no refusals and says nothing of locks. A [`History`] starts after it.
     #[serde(default, with = "weir_format::Since::<4>")]
     pub is_from_stream: bool,
+    /// The last position that the leader knew to be in a worker's copy of the log.
+    #[serde(default, with = "weir_format::Since::<5>")]
+    pub held: Position,
 }
 
 impl Proposal {
     /// One that has only its `entry`.
     pub fn bare(position: Position, entry: Encoded) -> Self {
-        let (refused, floor, voters, revokes_locks, lock_note, is_from_stream) = Default::default();
-        Self { position, entry, refused, floor, voters, revokes_locks, lock_note, is_from_stream }
+        let (refused, floor, voters, revokes_locks, lock_note, is_from_stream, held) =
+            Default::default();
+        Self {
+            position,
+            entry,
+            refused,
+            floor,
+            voters,
+            revokes_locks,
+            lock_note,
+            is_from_stream,
+            held,
+        }
     }
 }
 
@@ -113,6 +127,11 @@ impl Checker {
     /// Takes in what the workers say of their disks.
     pub fn observe(&mut self, rooms: Rooms) {
         self.space.observe(rooms, &self.state.placement);
+    }
+
+    /// Has it refuse all writes that add rows with this error, or no longer.
+    pub fn refuse_rows(&mut self, refusal: Option<weir_types::Error>) {
+        self.space.refusal = refusal;
     }
 
     /// The [work](Entry::work) of the entry that was proposed last.

@@ -41,6 +41,8 @@ pub struct Space {
     sharers: BTreeMap<u64, u64>,
     /// Up to this count every shard has room, so that nothing need be worked out more exactly.
     surely_fits: u64,
+    /// What writes that add rows get, however much room the stores have.
+    pub refusal: Option<Error>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,7 +56,8 @@ enum Fit {
 impl Space {
     pub fn new(start: Position) -> Self {
         let (counts, sharers) = ([(start, 0)].into(), BTreeMap::new());
-        Self { start, admitted: 0, counts, rooms: Rooms::default(), sharers, surely_fits: 0 }
+        let (rooms, refusal) = Default::default();
+        Self { start, admitted: 0, counts, rooms, sharers, surely_fits: 0, refusal }
     }
 
     pub fn observe(&mut self, rooms: Rooms, placement: &Placement) {
@@ -96,6 +99,9 @@ impl Space {
             let is_overdue = position.0 > born.max(self.start).0 + MAX_DEFERRED_ENTRIES;
             self.check(&needs, commit_request.needs_room(), is_overdue, &state.placement)?;
             bytes = needs.into_values().max().unwrap_or(0);
+        }
+        if let Some(error) = self.refusal.as_ref().filter(|_| commit_request.needs_room()) {
+            return Err(Refusal::Rejected(error.clone()));
         }
         self.admitted += bytes;
         self.counts.pop_back_if(|(at, _)| *at == position);

@@ -188,6 +188,12 @@ impl CompareHead {
     pub fn furthest(&self) -> Stamp {
         self.extents.iter().map(Extent::end).fold(self.head, Stamp::max)
     }
+
+    /// Likewise, of those that its store could replay. A copy that starts beyond the head does not tie the store to its history.
+    pub fn furthest_replayable(&self) -> Stamp {
+        let joined = self.extents.iter().filter(|it| it.start().position <= self.head.position);
+        joined.map(Extent::end).fold(self.head, Stamp::max)
+    }
 }
 
 /// How a worker's entries differ from the log's.
@@ -274,6 +280,61 @@ impl Request for AwaitCopy {
     const METHOD: &'static str = "log.await_copy";
     const CONTROL: bool = true;
     type Reply = bool;
+}
+
+/// The longest that a worker, or a voter that passes it on, spends on a [`Keep`].
+pub const KEEP_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// From the leader to a worker that is to hold its writes. A voter passes it on.
+#[derive(Serialize, Deserialize)]
+pub struct Keep {
+    /// No other worker may answer. This one may be in an earlier epoch, since the stream that leads on waits for it.
+    pub holder: Address,
+    pub errand: Errand,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Errand {
+    /// Begin a copy of the log if there is none, and tell where it ends.
+    Report,
+    /// Sync these committed entries in it.
+    Append { after: Stamp, entries: Vec<RaftEntry> },
+    /// Record that all up to this entry may have been acknowledged.
+    Note(Stamp),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct KeepReply {
+    /// The head of its stream, which names its history.
+    pub head: Stamp,
+    /// The last entry that is synced in its copy, if it has one that can grow.
+    pub end: Option<Stamp>,
+}
+
+impl Request for Keep {
+    const METHOD: &'static str = "log.keep";
+    const ANY_NODE: bool = true;
+    /// There is none unless the errand has been run.
+    type Reply = Option<KeepReply>;
+}
+
+/// From a voter that is recovering: asks a worker what may have been acknowledged on its word.
+#[derive(Serialize, Deserialize)]
+pub struct AskHeld;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Held {
+    /// The last entry that it has copied or noted.
+    pub last: Stamp,
+    /// Whether it has lost none of that to damage, as far as its folder shows.
+    pub is_unbroken: bool,
+}
+
+impl Request for AskHeld {
+    const METHOD: &'static str = "log.held";
+    const CONTROL: bool = true;
+    const ANY_NODE: bool = true;
+    type Reply = Held;
 }
 
 /// Asks a worker for its head, with the log's time and the cluster's state there.

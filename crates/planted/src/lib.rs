@@ -173,6 +173,14 @@ pub enum Bug {
     CutTieShort,
     /// A row that crosses the edge of a window is taken to have the key of its pairs.
     TakeSideForPair,
+    /// A write is acknowledged before any worker holds it.
+    AcknowledgeUnheldWrite,
+    /// A write enters the stream before any worker holds it.
+    ShowUnheldWrite,
+    /// A worker that has lost its copy of the log vouches for the last writes all the same.
+    VouchWithBrokenCopy,
+    /// A recovery overlooks the writes that a worker had no room to copy, and has noted.
+    OverlookNotedWrite,
     /// A worker takes its location for its id, whoever its store belongs to.
     TakeLocationForId,
     /// A segment shows its latest rows, whatever position is asked for.

@@ -23,7 +23,7 @@ use weir_store::Engine;
 use crate::ailments::Ailment;
 use crate::network::{Millis, Name};
 use crate::node::{Disk, Machine};
-use crate::rollback::forget_the_awaited;
+use crate::rollback::{back_up, forget_the_awaited};
 use crate::shape::one_of;
 use crate::sql;
 use crate::world::World;
@@ -81,6 +81,8 @@ pub enum Fault {
     MoveAVoter,
     /// Nor this.
     SlowTheLeader,
+    /// Nor this, which takes the data of every voter.
+    LosePowerAndRollBack,
 }
 
 pub struct Nemesis {
@@ -107,7 +109,7 @@ pub struct Nemesis {
 impl Nemesis {
     /// One that does only the `chosen` faults, or with none chosen, a random selection.
     pub fn new(world: &mut World, chosen: &[Fault]) -> Self {
-        let (all, _) = Fault::value_variants().split_last_chunk::<6>().expect("there are many");
+        let (all, _) = Fault::value_variants().split_last_chunk::<7>().expect("there are many");
         let size = world.random.random_range(2..=all.len());
         let drawn = all
             .choose_multiple(&mut world.random, size)
@@ -273,6 +275,7 @@ impl Nemesis {
             Fault::Crash => self.crash(world),
             Fault::Terminate => self.terminate(world),
             Fault::LoseAllPower => self.lose_all_power(world),
+            Fault::LosePowerAndRollBack => self.lose_power_and_roll_back(world),
             Fault::Pause => self.pause(world),
             Fault::Isolate => self.isolate(world),
             Fault::Split => self.split(world),
@@ -333,6 +336,21 @@ impl Nemesis {
             let duration = world.random.random_range(1..1500);
             self.later(world, duration, move |world| world.start(name));
         }
+    }
+
+    /// Every machine loses power, and the voters return on snapshots from a little earlier. Only the workers have the last writes.
+    fn lose_power_and_roll_back(&mut self, world: &mut World) {
+        let is_whole = self.replicas_lost_at.is_none() && self.forgetful.is_empty();
+        if !is_whole || self.moved_at.is_some() || self.replacing.is_some() {
+            return;
+        }
+        let (snapshots, age) = (back_up(world, world.voters()), Self::duration(world));
+        self.wait(world, age);
+        self.lose_all_power(world);
+        info!("the voters get snapshots from {age} ms ago");
+        snapshots.into_iter().for_each(|(voter, disk)| world.node(voter).disk = disk);
+        // No worker may lose its data either, until the cluster has been healthy.
+        self.replicas_lost_at = Some(world.now());
     }
 
     fn pause(&mut self, world: &mut World) {

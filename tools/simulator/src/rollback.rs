@@ -8,6 +8,7 @@ use weir_log::VoterStatus;
 use crate::convergence::{await_equal_replicas, await_health};
 use crate::network::{Millis, Name};
 use crate::node::{Disk, Node};
+use crate::scene::log_copies::copy_of;
 use crate::scene::{execute, expect_refusal};
 use crate::sql;
 use crate::world::World;
@@ -18,7 +19,9 @@ pub const FLUSHING: Millis = 16_000;
 pub const SYNCING: Millis = 300;
 /// The log is trimmed past a position within this time, if most replicas have saved that.
 const TRIMMING: Millis = 60_000;
-const LAST_WRITES: &str = "the last writes may be on no";
+pub const LAST_WRITES: &str = "the last writes may be on no";
+/// A flush can take in an entry just before a crash, and before any copy has it. The voters then know of the loss.
+pub const UNEVEN: &str = "not every shard has come as far";
 const ROWS: usize = 50;
 
 /// Adds rows whose `n` is `batch`.
@@ -27,8 +30,11 @@ fn insert(world: &mut World, batch: usize) -> Result<()> {
 }
 
 pub fn insert_through(world: &mut World, worker: usize, batch: usize) -> Result<()> {
-    let rows = format!("SELECT {batch} * 100 + g, {batch} FROM generate_series(1, {ROWS}) g");
-    execute(world, worker, &format!("INSERT INTO quiet {rows}"))
+    execute(world, worker, &insertion(batch))
+}
+
+pub fn insertion(batch: usize) -> String {
+    format!("INSERT INTO quiet SELECT {batch} * 100 + g, {batch} FROM generate_series(1, {ROWS}) g")
 }
 
 /// A statement that fails unless the table has just these batches.
@@ -173,23 +179,19 @@ pub fn uneven_workers(world: &mut World) -> Result<String> {
         }
         restore(world, disks);
         world.workers().into_iter().for_each(|worker| world.start(worker));
-        // Snapshots pass for the voters' own disks, but empty ones do not.
-        if batch == 2 {
-            force_past_last_writes(world)?;
-        }
         await_health(world)?;
         (0..4).try_for_each(|worker| execute(world, worker, &has_only(&[1, 2][..batch])))?;
     }
     await_equal_replicas(world).map(|()| "nothing was lost".to_owned())
 }
 
-/// Checks that voters on empty disks wait, since all workers have crashed, and forces them to go on.
+/// Checks that voters on empty disks wait, since a worker has lost its disk too, and forces them to go on.
 pub fn force_past_last_writes(world: &mut World) -> Result<()> {
     expect_wait(world, &[LAST_WRITES]).map(|()| force(world))
 }
 
 /// Checks that every voter waits, and gives one of these `reasons`.
-fn expect_wait(world: &mut World, reasons: &[&str]) -> Result<()> {
+pub fn expect_wait(world: &mut World, reasons: &[&str]) -> Result<()> {
     world.run_for(45_000);
     let status = world.status_since(0).context("there is no status")?;
     let waiting =
@@ -210,10 +212,11 @@ pub fn voters_on_other_folders(world: &mut World) -> Result<String> {
         insert(world, batch)?;
         world.nodes.values_mut().for_each(|node| node.kill());
         let own = back_up(world, world.voters());
+        // With every worker's copy of the log, the voters would not need their own.
+        copy_of(world, 0).wipe();
         restore(world, disks);
         world.workers().into_iter().for_each(|worker| world.start(worker));
-        // A flush can take in the write just before the crash, and before any copy has it. The voters then know of the loss.
-        expect_wait(world, &[LAST_WRITES, "not every shard has come as far"])?;
+        expect_wait(world, &[LAST_WRITES, UNEVEN])?;
         expect_refusal(world, 0, "SELECT * FROM quiet")?;
         restore(world, own);
         await_health(world)?;

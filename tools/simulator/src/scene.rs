@@ -4,7 +4,8 @@ mod apart;
 mod commits;
 mod damage;
 mod following;
-mod log_copies;
+mod holders;
+pub mod log_copies;
 mod moves;
 mod nulls;
 mod outages;
@@ -234,6 +235,14 @@ pub enum Scene {
     BackAfterAFarewell,
     /// A life that was forced takes part only once the receipt on the former machine has lapsed.
     BackAfterForce,
+    /// All machines lose power just as a write is acknowledged, and the voters return on snapshots, or empty.
+    LastWriteIsHeld,
+    /// Empty voters wait if the only worker that held a write has lost its copy of the log.
+    HolderLosesItsCopy,
+    /// With no room for any copy, rows can be removed but not added, and voters on snapshots know what they lack.
+    NoRoomForCopies,
+    /// Holders that hang, or that the leader cannot reach, delay a write no longer than a dead worker does.
+    FailingHolders,
 }
 
 impl Scene {
@@ -258,6 +267,7 @@ impl Scene {
                 | Scene::OldDiskWithAReceipt
                 | Scene::BackOnAFormerMachine
                 | Scene::BackAfterAFarewell
+                | Scene::FailingHolders
                 | Scene::BackAfterForce => 3,
                 Scene::WitnessThatHasRebooted => 5,
                 Scene::RestartWithAWorkerAway | Scene::AllBackOnFormerMachines
@@ -374,6 +384,10 @@ impl Scene {
             Scene::FailedCopiers => log_copies::failed_copiers(world),
             Scene::StuckCopies => log_copies::stuck_copies_hold_no_log(world),
             Scene::LastWriteInACopy => log_copies::last_write_in_a_copy(world),
+            Scene::LastWriteIsHeld => holders::last_write_is_held(world),
+            Scene::HolderLosesItsCopy => holders::holder_loses_its_copy(world),
+            Scene::NoRoomForCopies => holders::no_room_for_copies(world),
+            Scene::FailingHolders => holders::failing_holders(world),
             Scene::GivenUpCopy => log_copies::given_up_copy(world),
             Scene::GapInCopies => log_copies::gap(world),
             Scene::MendedGap => log_copies::mended_gap(world),

@@ -220,6 +220,19 @@ fn restoring_the_log_wrongly() {
     }
 }
 
+#[test]
+fn not_waiting_for_a_holder() {
+    for (bug, scene) in [
+        (Bug::AcknowledgeUnheldWrite, "last-write-is-held"),
+        (Bug::ShowUnheldWrite, "last-write-is-held"),
+        (Bug::VouchWithBrokenCopy, "holder-loses-its-copy"),
+        (Bug::OverlookNotedWrite, "no-room-for-copies"),
+    ] {
+        fails_its_scene(bug, scene, "0");
+    }
+    is_caught(Bug::AcknowledgeUnheldWrite, "lose-power-and-roll-back", LOST_WRITE);
+}
+
 /// Each rule of receipts has a scene in which a voter would otherwise go on without a write.
 #[test]
 fn trusting_a_receipt_wrongly() {

@@ -99,6 +99,16 @@ fn a_sample_loses_no_write_with_the_voters_log() {
 }
 
 #[test]
+fn no_write_is_lost_that_a_client_has_been_told_of_when_the_voters_go_back() {
+    for scene in
+        ["last-write-is-held", "holder-loses-its-copy", "no-room-for-copies", "failing-holders"]
+    {
+        simulate(&["0..2", "--scene", scene]);
+    }
+    simulate(&["0..4", "--faults", "lose-power-and-roll-back,crash,isolate,slow-a-disk"]);
+}
+
+#[test]
 fn a_sample_of_the_migration_drills_passes() {
     simulate(&["--drill", "0..55"]);
     // In these, a backfill once stayed at its least share.

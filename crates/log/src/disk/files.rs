@@ -169,6 +169,9 @@ impl LogDisk for FileDisk {
         let directory = self.directory.clone();
         let write = move || {
             let path = directory.join(WATERMARK);
+            if !path.try_exists()? {
+                create_durable_directory(&directory)?;
+            }
             let file =
                 patiently(|| File::options().write(true).create(true).truncate(false).open(&path))?;
             if file.metadata()?.len() == 0 {

@@ -232,7 +232,7 @@ impl LogDisk for SimulatedDisk {
 
     async fn set_aside(&self, end: Position) -> io::Result<()> {
         let contents = &mut *self.0.lock();
-        contents.segments.clear();
+        (contents.segments, contents.watermarks) = Default::default();
         contents.set_aside.push(end);
         Ok(())
     }

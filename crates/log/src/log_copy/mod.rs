@@ -4,8 +4,11 @@
 //! the log. But the log is cut only where most replicas of every shard have saved, and a copy reaches from that cut to the head.
 //! Every shard can be replayed from it, however far apart the workers stopped.
 //!
-//! A copy is in the format of a voter's log: a base, and consecutive entries. All that it shows is synced. No commit waits for it,
-//! and its failure never stops its worker. [`policy`] says who keeps one, and the [stream](crate::Stream) fills it.
+//! A copy is in the format of a voter's log: a base, and consecutive entries. All that it shows is synced. A write waits for some
+//! worker's copy, but the failure of one never stops its worker. [`policy`] says who keeps one, and the [stream](crate::Stream) fills it.
+//!
+//! Beside it, every worker has a *note*: a stamp that is overwritten in place, and so needs no room. **No write has been acknowledged on
+//! the worker's word that is beyond both its note and its copy.** A folder with no note cannot tell: it is new, or has lost entries to damage.
 
 pub mod extent;
 pub mod policy;
@@ -27,6 +30,7 @@ use crate::encoded::process;
 use crate::voter::contents::{Contents, Place, read_entries};
 use crate::voter::record::{HEADER, Record, damaged};
 use crate::voter::types::{Checkpoint, RaftEntry, log_id, size_of, stamp};
+use crate::voter::watermark::Watermark;
 
 /// The first format in which all nodes know of copies. They are kept before that too, in a folder that release 0.3 ignores.
 pub const FORMAT: Version = Version(4);
@@ -39,6 +43,9 @@ struct Shared {
     host: Host,
     disk: Box<dyn LogDisk>,
     state: Mutex<State>,
+    note: Mutex<Watermark>,
+    /// Locked while the note is read or written on the disk, which any task may do.
+    noting: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -60,16 +67,42 @@ impl fmt::Debug for LogCopy {
 impl LogCopy {
     /// The copy on `disk`. The stream that it is given to reads it, and keeps it up to date.
     pub fn new(host: Host, disk: Box<dyn LogDisk>) -> Self {
-        Self(Arc::new(Shared { host, disk, state: Mutex::default() }))
+        let (state, note, noting) = Default::default();
+        Self(Arc::new(Shared { host, disk, state, note, noting }))
     }
 
     /// Reads the disk, as it must first, and after any error. A copy with a gap is an error, and counts as none.
     pub(crate) async fn open(&self) -> io::Result<()> {
         let recovered = Contents::recover(&*self.0.disk).await;
+        let has_lost_records = recovered.as_ref().is_ok_and(|it| it.has_lost_records);
+        let recovered = self.open_note(has_lost_records).await.and(recovered);
         let lengths = self.0.disk.list().await.unwrap_or_default();
         let state = &mut *self.0.state.lock();
         (state.lengths, state.is_unreadable) = (lengths.into_iter().collect(), recovered.is_err());
         state.contents = recovered?;
+        Ok(())
+    }
+
+    async fn open_note(&self, is_void: bool) -> io::Result<()> {
+        let (_one_at_a_time, disk) = (self.0.noting.lock().await, &*self.0.disk);
+        let note = if is_void { Watermark::erase(disk).await } else { Watermark::read(disk).await };
+        *self.0.note.lock() = note?;
+        Ok(())
+    }
+
+    pub(crate) fn noted(&self) -> Option<Stamp> {
+        self.0.note.lock().id.map(stamp)
+    }
+
+    /// Raises the note to `last`. That must be committed, and cover every write that this worker has answered for and has no longer.
+    pub(crate) async fn note(&self, last: Stamp) -> io::Result<()> {
+        let (_one_at_a_time, disk) = (self.0.noting.lock().await, &*self.0.disk);
+        let before = *self.0.note.lock();
+        let after = before.raise(disk, Some(log_id(last))).await?;
+        if before.id.is_none() {
+            after.reserve(disk).await?;
+        }
+        *self.0.note.lock() = after;
         Ok(())
     }
 
@@ -141,8 +174,10 @@ impl LogCopy {
 
     /// Like [`discard`](Self::discard), for a copy that ends at `end`, and may be all that is left of some writes.
     pub(crate) async fn set_aside(&self, end: Stamp) -> io::Result<()> {
+        let _one_at_a_time = self.0.noting.lock().await;
         self.0.disk.set_aside(end.position).await?;
         *self.0.state.lock() = State::default();
+        *self.0.note.lock() = Watermark::default();
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use weir_cluster::{Placement, Stamp, WorkerId};
 use super::Extent;
 use crate::voter::types::{Checkpoint, stamp};
 
-const COPIES: usize = 3;
+pub const COPIES: usize = 3;
 /// Each may keep an earlier catalog in memory. The voters' cut is some five of them behind the head.
 const MAX_CANDIDATES: usize = 12;
 
@@ -44,6 +44,11 @@ pub fn copiers(placement: &Placement) -> Vec<WorkerId> {
 /// Whether a copy may come to have so many `bytes`, on a disk with this `room`.
 pub fn may_grow_to(bytes: u64, room: u64) -> bool {
     bytes <= room / GROWTH_DIVISOR
+}
+
+/// How many bytes of entries a copy begins with, when it has had to be dropped for lack of `room`.
+pub fn restart_bytes(room: u64) -> usize {
+    usize::try_from(room / GROWTH_DIVISOR / 2).unwrap_or(usize::MAX)
 }
 
 /// Whether a copy of so many `bytes` must go, to leave `room` for rows.
@@ -97,7 +102,7 @@ impl Coverage {
     }
 
     /// Takes in the `cut` of some voter's log, which is of the same history as the `copy`. Voters cut at different times.
-    pub fn judge(&mut self, copy: &Extent, cut: Stamp, is_copier: bool, now: Instant) -> Upkeep {
+    pub fn judge(&mut self, copy: &Extent, cut: Stamp, may_backfill: bool, now: Instant) -> Upkeep {
         if cut > copy.end() {
             return Upkeep::Discard;
         }
@@ -105,7 +110,7 @@ impl Coverage {
             self.short_since = None;
             return if cut == copy.start() { Upkeep::Keep } else { Upkeep::Cut };
         }
-        match self.short_since.take_if(|since| is_copier && now - *since >= BACKFILL_AFTER) {
+        match self.short_since.take_if(|since| may_backfill && now - *since >= BACKFILL_AFTER) {
             Some(_) => Upkeep::Backfill,
             None => Upkeep::Keep,
         }

@@ -99,3 +99,29 @@ async fn a_hold_keeps_what_it_has_yet_to_read_and_a_cut_frees_the_rest() {
     copy.cut(base(2990)).await.unwrap();
     assert!(copy.bytes() == disk.bytes() as u64 && copy.bytes() < before / 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_note_outlasts_the_copy_but_not_the_loss_of_synced_entries() {
+    let disk = SimulatedDisk::new(0);
+    let copy = filled(&disk).await;
+    for position in [3000, 20] {
+        copy.note(at(0, position)).await.unwrap();
+    }
+    copy.discard().await.unwrap();
+    assert_eq!(opened(&disk).await.0.noted(), Some(at(0, 3000)));
+
+    copy.begin(base(3000)).await.unwrap();
+    let intact = disk.bytes();
+    for end in [3001, 3002] {
+        fill(&copy, end).await;
+    }
+    let mut bytes = disk.read(0, 0..disk.bytes() as u64).await.unwrap();
+    bytes[intact] ^= 1;
+    disk.cut(0, 0).await.unwrap();
+    disk.append(0, 0, vec![bytes.into()]).await.unwrap();
+    // The first start cuts the damage off, and the second must still know of it.
+    for _ in 0..2 {
+        let (again, _) = opened(&disk).await;
+        assert_eq!((again.extent(), again.noted()), (Some(extent(3000, 3000, &[])), None));
+    }
+}

@@ -1,11 +1,12 @@
 //! Keeps this worker's [copy of the log](crate::log_copy), and has its store's flushes wait for some copy.
 //!
-//! Entries come from the window, as the bytes that arrived. Only those that have left it are fetched from a voter.
+//! Entries come from the leader while this worker is a [holder](super::holding), and otherwise from the window, as the bytes that
+//! arrived. Only those that have left it are fetched from a voter.
 //!
-//! A worker copies while it is one of the [`copiers`]. So does any other for a while, if none of those has its position
+//! A worker copies while it is a holder, or one of the [`copiers`]. So does any other for a while, if none of those has its position
 //! when its store is to be flushed. So does every worker that stops, or sets its store aside.
 //!
-//! Nothing of a copy is removed unless the worker has caught up with a leader. Until then it may be all that is left of the log.
+//! Nothing of a copy is removed unless the worker has caught up with a leader, or is fed by one. Until then it may be all that is left of the log.
 //! Nor is one removed that has entries which the log has lost. The worker then [diverges](super::parting) as if its store had them.
 //! If its store is of another history already, the copy alone is set aside.
 
@@ -18,18 +19,21 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use weir_cluster::{ClusterState, Stamp};
+use weir_cluster::{ClusterState, FORMAT_OF_HOLDERS, Stamp};
 use weir_net::Address;
 use weir_planted::Bug;
 use weir_types::Position;
 
+use super::holding::Inbox;
 use super::{IN_TOUCH, Shared, Stream};
-use crate::log_copy::policy::{Candidates, Coverage, Upkeep, copiers, may_grow_to, must_yield};
+use crate::log_copy::policy::{
+    Candidates, Coverage, Upkeep, copiers, may_grow_to, must_yield, restart_bytes,
+};
 use crate::log_copy::{Extent, FORMAT, LogCopy};
 use crate::protocol::{AskCut, AwaitCopy, BATCH_BYTES, Copied, CopyLog};
 use crate::voter::types::{Checkpoint, RaftEntry, log_id, size_of, stamp};
 
-/// The least time between two appends, unless a flush waits or a batch is full.
+/// The least time between two appends, unless the leader or a flush waits, or a batch is full.
 const SYNC_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a flush waits for the copiers, and then for a copy of its worker's own.
 const COPY_WAIT: Duration = Duration::from_millis(500);
@@ -50,9 +54,10 @@ const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 
 /// A worker's copy, and what the task that keeps it shares with others.
 pub(super) struct Copying {
-    copy: LogCopy,
+    pub copy: LogCopy,
+    pub inbox: Inbox,
     status: watch::Sender<Status>,
-    /// Whether the last flush to ask is still waiting.
+    /// Whether the leader, or the last flush to ask, is still waiting.
     is_awaited: Notify,
     notes: Mutex<Notes>,
 }
@@ -79,13 +84,30 @@ struct Notes {
 
 impl Copying {
     pub fn new(copy: LogCopy) -> Arc<Self> {
-        let (status, is_awaited, notes) = Default::default();
-        Arc::new(Self { copy, status, is_awaited, notes })
+        let (inbox, status, is_awaited, notes) = Default::default();
+        Arc::new(Self { copy, inbox, status, is_awaited, notes })
     }
 
     /// Waits until the disk has been read.
     pub async fn until_open(&self) {
         let _ = self.status.subscribe().wait_for(|status| status.is_open).await;
+    }
+
+    /// Wakes the task that keeps the copy, and waits until that `is_done`. Tells whether it is stuck instead.
+    pub async fn hurry_until(&self, is_done: impl Fn() -> bool) -> bool {
+        let mut status = self.status.subscribe();
+        self.is_awaited.notify_one();
+        status.wait_for(|it| it.is_stuck || is_done()).await.is_ok_and(|it| it.is_stuck)
+    }
+
+    /// Waits until the leader has sent entries that follow `end`.
+    async fn until_sent_more(&self, end: Stamp) -> Vec<RaftEntry> {
+        loop {
+            match self.inbox.entries_after(end) {
+                Some(entries) => return entries,
+                None => self.is_awaited.notified().await,
+            }
+        }
     }
 
     fn set_stuck(&self, is_stuck: bool) -> bool {
@@ -168,7 +190,7 @@ impl Shared {
     }
 
     /// What its copy has, unless that and the store are of two histories, as after one of them has been restored.
-    fn copied(&self) -> Option<Extent> {
+    pub(super) fn copied(&self) -> Option<Extent> {
         let head = self.window.head();
         self.copied_along(head.position, &head.state)
     }
@@ -187,7 +209,7 @@ impl Shared {
     }
 
     /// Whether the head may go on to the `state` at `position`. After a crash the copy is ahead of the store, and the two
-    /// must stay of one history, since its last entries are of no use without that store.
+    /// must stay of one history, since its last entries are of no use without that store. That is unless the copy starts beyond the head.
     pub(super) async fn may_follow(&self, position: Position, state: &ClusterState) -> bool {
         let head = self.window.head().stamp();
         if let Some(copying) = &self.copying
@@ -195,20 +217,32 @@ impl Shared {
         {
             copying.until_open().await;
         }
-        self.copied().is_none_or(|it| it.end() <= head)
+        self.copied().is_none_or(|it| it.end() <= head || it.start().position > head.position)
             || self.copied_along(position, state).is_some()
     }
 
     fn is_copying(&self, copying: &Copying) -> bool {
         let volunteers =
             copying.notes.lock().volunteers_until.is_some_and(|it| Instant::now() < it);
-        volunteers || self.is_copier()
+        volunteers || copying.inbox.is_fed() || self.is_copier()
     }
 
     fn is_copier(&self) -> bool {
-        let state = self.window.head().state.clone();
-        let me = state.placement.worker_at(self.endpoint.address());
-        state.placement.is_placed() && me.is_some_and(|me| copiers(&state.placement).contains(&me))
+        self.rank_as_copier().is_some()
+    }
+
+    /// A copy holds no write while it is being made again. So the first copier leaves that to the others, if there are any.
+    fn may_backfill(&self) -> bool {
+        let is_needed = self.window.head().state.requires_copies;
+        self.rank_as_copier().is_some_and(|(nth, count)| nth > 0 || count == 1 || !is_needed)
+    }
+
+    /// Its place among the copiers, and how many they are.
+    fn rank_as_copier(&self) -> Option<(usize, usize)> {
+        let placement = self.window.head().state.placement.clone();
+        let me = placement.worker_at(self.endpoint.address()).filter(|_| placement.is_placed())?;
+        let all = copiers(&placement);
+        Some((all.iter().position(|&it| it == me)?, all.len()))
     }
 
     async fn until_copied_here(&self, wanted: Stamp) -> bool {
@@ -217,14 +251,12 @@ impl Shared {
 
     async fn until_copied_or_stuck(&self, wanted: Stamp) -> bool {
         let Some(copying) = &self.copying else { return false };
-        let mut status = copying.status.subscribe();
         let has_it = || self.copied().is_some_and(|extent| extent.end() >= wanted);
         if !has_it() {
             let awaited = &mut copying.notes.lock().awaited;
             *awaited = wanted.position.max(*awaited);
-            copying.is_awaited.notify_one();
         }
-        drop(status.wait_for(|status| status.is_stuck || has_it()).await);
+        copying.hurry_until(has_it).await;
         has_it()
     }
 
@@ -312,6 +344,12 @@ struct Copier {
     coverage: Coverage,
     /// The latest that a voter has been seen to start from.
     last_cut: Stamp,
+    /// A new copy starts no earlier, since there has been no room for what comes before.
+    least_start: Position,
+    /// The size of the last copy when it was begun.
+    base_bytes: u64,
+    /// Whether the note has been raised in this life.
+    has_noted: bool,
     next_sync: Instant,
     position: Gauge,
     bytes: Gauge,
@@ -326,6 +364,9 @@ impl Copier {
             bytes: host.metric("log_copy_bytes", "The size of this worker's copy of the log"),
             coverage: Coverage::new(now),
             last_cut: Stamp::default(),
+            least_start: Position(0),
+            base_bytes: 0,
+            has_noted: false,
             next_sync: now,
             stream,
             copying,
@@ -354,7 +395,7 @@ impl Copier {
             self.copying.set_stuck(true);
             sleep(SYNC_INTERVAL).await;
         }
-        let mut outcome = if copy.is_unreadable() { copy.discard().await } else { Ok(()) };
+        let mut outcome = if copy.is_unreadable() { self.discard().await } else { Ok(()) };
         while outcome.is_ok() && !copy.is_unreadable() {
             outcome = self.tidy().await;
             if outcome.is_ok() {
@@ -374,32 +415,92 @@ impl Copier {
 
     /// Removes what is no longer needed, or must make way.
     async fn tidy(&mut self) -> io::Result<()> {
-        let (copy, cut) = (&self.copying.copy, self.copying.notes.lock().cut.take());
+        let (copy, cut) = (self.copying.copy.clone(), self.copying.notes.lock().cut.take());
         self.last_cut = cut.as_ref().map_or(self.last_cut, |it| stamp(it.id).max(self.last_cut));
-        if copy.bytes() == 0 || !self.stream.has_caught_up() {
+        if !self.stream.has_caught_up() {
             return Ok(());
         }
-        let state = self.stream.window.head().state.clone();
-        if let Some((extent, base)) = copy.extent().zip(copy.base())
+        // The folder may be an old one, or have no note. The head is now past all that an earlier life was counted on for.
+        if !self.has_noted || copy.noted().is_none() {
+            self.note_all().await?;
+        }
+        if copy.bytes() == 0 {
+            return Ok(());
+        }
+        // The copy of a holder may be in a term that its head has yet to reach.
+        let (ours, state) = (self.stream.copied(), self.stream.window.head().state.clone());
+        if let Some((extent, base)) = copy.extent().zip(copy.base()).filter(|_| ours.is_none())
             && (state.id != Some(base.cluster) || state.lineage.rules_out(extent.end()))
         {
             tracing::warn!("setting aside a copy of the log with entries that the log has lost");
             return copy.set_aside(extent.end()).await;
         }
-        let has = |it: &Extent| state.lineage.has(it.end());
-        let extent = self.stream.copied().filter(has);
-        let Some(extent) = extent.filter(|_| !must_yield(copy.bytes(), self.room())) else {
-            return copy.discard().await;
+        let Some(extent) = ours.filter(|_| !must_yield(copy.bytes(), self.room())) else {
+            return self.discard().await;
         };
         let Some(base) = cut.filter(|base| !copy.is_held(stamp(base.id))) else { return Ok(()) };
-        match self.coverage.judge(&extent, stamp(base.id), self.stream.is_copier(), Instant::now())
-        {
+        match self.coverage.judge(
+            &extent,
+            stamp(base.id),
+            self.stream.may_backfill(),
+            Instant::now(),
+        ) {
             Upkeep::Keep => Ok(()),
             Upkeep::Cut => copy.cut(base).await,
-            Upkeep::Discard => copy.discard().await,
+            Upkeep::Discard => self.discard().await,
             Upkeep::Backfill if Bug::KeepShortCopy.is_planted() => Ok(()),
-            Upkeep::Backfill => copy.begin(base).await,
+            Upkeep::Backfill => {
+                self.discard().await?;
+                self.begin(base).await
+            }
         }
+    }
+
+    /// Raises the note to all that this worker has, in a cluster whose writes may wait for it.
+    async fn note_all(&mut self) -> io::Result<()> {
+        let (head, copy) = (self.stream.window.head().outline(), &self.copying.copy);
+        if head.state.format < FORMAT_OF_HOLDERS && !self.copying.inbox.is_fed() {
+            return Ok(());
+        }
+        let last = self.stream.copied().map_or(head.stamp(), |it| it.end().max(head.stamp()));
+        match copy.note(last).await {
+            // The first note needs room, which only the removal of the copy may make.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull && copy.noted().is_none() => {}
+            noted => self.has_noted = noted.map(|()| true)?,
+        }
+        Ok(())
+    }
+
+    async fn discard(&mut self) -> io::Result<()> {
+        self.note_all().await?;
+        self.copying.copy.discard().await
+    }
+
+    async fn begin(&mut self, base: Checkpoint) -> io::Result<()> {
+        self.copying.copy.begin(base).await?;
+        self.base_bytes = self.copying.copy.bytes();
+        self.note_append();
+        Ok(())
+    }
+
+    /// Drops the copy of a holder that has no room for more `entries`. The next has only the latest, and starts after these if they are too large.
+    async fn shorten(&mut self, entries: Vec<RaftEntry>) -> io::Result<()> {
+        let bytes = entries.iter().map(size_of).sum::<usize>() + self.base_bytes as usize;
+        let last = entries.last().map_or(Position(0), |it| stamp(it.log_id).position);
+        drop(entries);
+        self.discard().await?;
+        let kept_bytes = restart_bytes(self.room());
+        if bytes <= kept_bytes {
+            self.least_start =
+                self.stream.window.start_within(kept_bytes).unwrap_or_default().position;
+            return Ok(());
+        }
+        self.least_start = last;
+        self.note_no_room();
+        if self.base_bytes as usize > kept_bytes {
+            sleep(FAILURE_PAUSE).await;
+        }
+        Ok(())
     }
 
     /// Makes one append, or waits a moment.
@@ -408,9 +509,10 @@ impl Copier {
         let (copy, is_stopping) = (&copying.copy, copying.notes.lock().is_stopping);
         let is_copying = is_stopping || (stream.is_copying(&copying) && !stream.has_diverged());
         let has_room = |more: usize| may_grow_to(copy.bytes() + more as u64, self.room());
+        let is_fed = copying.inbox.is_fed();
         match copy.extent() {
             _ if !is_copying => {}
-            _ if !has_room(1) => self.note_no_room(),
+            extent if !has_room(1) && (extent.is_none() || !is_fed) => self.note_no_room(),
             None => {
                 // Another copy leads up to the one, which is enough for a flush. No shard needs what is before the other.
                 let is_for_flush = !is_stopping && !stream.is_copier();
@@ -420,16 +522,19 @@ impl Copier {
                     Some(window) if window.has(wanted) => Some(wanted),
                     _ => stream.window.start_within(FIRST_BYTES),
                 };
-                if let Some(base) = start.and_then(|start| stream.window.checkpoint_at(start)) {
+                let start =
+                    start.and_then(|it| stream.window.at(it.position.max(self.least_start)));
+                if let Some(base) = start.and_then(|it| stream.window.checkpoint_at(it.stamp())) {
                     self.coverage = Coverage::new(Instant::now());
-                    copy.begin(base).await?;
-                    self.note_append();
-                    return Ok(());
+                    return self.begin(base).await;
                 }
             }
             Some(extent) => match self.gather(extent.end()).await {
                 Some(entries) if entries.is_empty() => return Ok(()),
                 Some(entries) if !has_room(entries.iter().map(size_of).sum()) => {
+                    if copying.inbox.is_fed() {
+                        return self.shorten(entries).await;
+                    }
                     self.note_no_room();
                     drop(entries);
                     sleep(FAILURE_PAUSE).await;
@@ -464,6 +569,10 @@ impl Copier {
         let (mut entries, mut bytes, mut last) = (Vec::new(), 0, end);
         let idle_until = Instant::now() + SYNC_INTERVAL;
         while let Some(more) = stream.window.entries_after(last) {
+            if let Some(sent) = copying.inbox.entries_after(last) {
+                entries.extend(sent);
+                return Some(entries);
+            }
             bytes += more.iter().map(size_of).sum::<usize>();
             last = more.last().map_or(last, |entry| stamp(entry.log_id));
             entries.extend(more);
@@ -478,8 +587,17 @@ impl Copier {
                 () = copying.is_awaited.notified() => {}
             }
         }
-        if entries.is_empty() && stream.proofs.any_within(IN_TOUCH) {
-            match stream.ask_voter(Some(end)).await? {
+        if entries.is_empty() {
+            let ask = async {
+                stream.proofs.any_within(IN_TOUCH).then_some(())?;
+                stream.ask_voter(Some(end)).await
+            };
+            let copied = tokio::select! {
+                biased;
+                sent = copying.until_sent_more(end) => return Some(sent),
+                copied = ask => copied?,
+            };
+            match copied {
                 Copied::Entries(fetched) => entries = fetched,
                 Copied::Base(base) => copying.notes.lock().cut = Some(base),
                 Copied::Diverged(_) => {}

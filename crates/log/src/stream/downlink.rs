@@ -44,7 +44,7 @@ enum Next {
 }
 
 impl Shared {
-    fn takes_entries(&self) -> bool {
+    pub(super) fn takes_entries(&self) -> bool {
         !self.is_halted.load(Ordering::Relaxed) && !self.has_diverged()
     }
 

@@ -7,6 +7,7 @@ mod copying;
 mod detour;
 mod downlink;
 mod draws;
+mod holding;
 mod load_guard;
 mod lock_calls;
 mod lock_lease;
@@ -229,6 +230,7 @@ impl Stream {
         shared.serve_probes();
         shared.serve_head();
         shared.serve_draws();
+        shared.serve_holding();
         shared.start_copying();
         tokio::spawn(shared.clone().forward_draws(wishes));
         shared.start_lock_calls();

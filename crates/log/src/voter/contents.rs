@@ -71,6 +71,8 @@ pub struct Contents {
     pub first_segment: u64,
     /// Where the next record goes.
     pub end: Place,
+    /// Whether records were cut off, when the disk was read, that no crash can have torn.
+    pub has_lost_records: bool,
 }
 
 impl Contents {
@@ -88,9 +90,10 @@ impl Contents {
             let synced = contents.replay(segment, &bytes)?;
             let (intact, is_last) =
                 (contents.end.offset, segments.last() == Some(&(segment, length)));
+            contents.has_lost_records = is_last && was_synced(&bytes, intact as usize);
             if intact < length && !is_last {
                 return Err(damaged(segment));
-            } else if !contents.has_peers() && was_synced(&bytes, intact as usize) {
+            } else if !contents.has_peers() && contents.has_lost_records {
                 return Err(irreplaceable(segment, intact));
             } else if bytes[intact as usize..].iter().any(|&byte| byte != 0) {
                 tracing::warn!("cutting {} torn bytes from the end of the log", length - intact);

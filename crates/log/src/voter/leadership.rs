@@ -19,6 +19,7 @@ use super::Member;
 use super::admission::{Admission, Closure};
 use super::draws::Blocks;
 use super::expiries::Expiries;
+use super::holders::Holders;
 use super::idling::Disks;
 use super::intake::Intake;
 use super::lock_polls::LockTicket;
@@ -102,6 +103,7 @@ pub struct Leadership {
     placed: Mutex<(u64, Instant)>,
     pub admission: Mutex<Admission>,
     pub blocks: Blocks,
+    pub holders: Arc<Holders>,
     intake: Lanes<Intake>,
     lock_intake: Intake,
     max_unwritten_bytes: u64,
@@ -139,6 +141,7 @@ impl Leadership {
             placed: Mutex::new((0, Instant::now())),
             admission: Mutex::default(),
             blocks: Blocks::default(),
+            holders: Holders::new(),
             intake: Lanes { small: Intake::new(intake_bytes / 2), bulk: Intake::new(intake_bytes) },
             lock_intake: Intake::new(intake_bytes.min(MAX_LOCK_CALL_BYTES)),
             max_unwritten_bytes: intake_bytes as u64,
@@ -198,10 +201,10 @@ impl Leadership {
         now
     }
 
-    /// The entry that must commit before any strict read is answered: see [`Expiries`].
+    /// The entry that must enter the stream before any strict read is answered: see [`Expiries`].
     fn overdue_entry(&self) -> Option<Position> {
-        let committed = self.member.ledger.applied().position();
-        self.expiries.lock().last_overdue(committed, self.now())
+        let shown = self.member.ledger.gate().shown();
+        self.expiries.lock().last_overdue(shown, self.now())
     }
 
     /// Keeps asking the time of whoever holds `seat`.
@@ -274,6 +277,10 @@ impl Leadership {
             > members / 2
     }
 
+    pub fn hears(&self, worker: &Address) -> bool {
+        self.heard.lock().get(worker).is_some_and(|heard| heard.at.elapsed() < IN_TOUCH)
+    }
+
     pub async fn submit(&self, request: Submit) -> Vec<Option<Verdict>> {
         let has_bulk = request.0.iter().any(Envelope::is_bulk);
         let intake = if has_bulk { &self.intake.bulk } else { &self.intake.small };
@@ -321,13 +328,14 @@ impl Leadership {
     pub fn read_index(&self, request: ReadIndex) -> Option<Confirmed> {
         let newest = self.proofs.newest().filter(|_| self.overdue_entry().is_none())?;
         let applied = self.member.ledger.applied().id;
+        // A follower may have applied more than this voter, and have shown it to a worker.
+        let committed = Position(applied.index.max(self.member.followers.told_committed()));
         let roster = self.member.storage.contents().voters()?.version();
         (applied.leader_id == self.id && (request.term, request.roster) == (term(self.id), roster))
             .then(|| Confirmed::Proof {
                 is_overdue: false,
                 epoch: request.term.epoch(),
-                // A follower may have applied more than this voter, and have shown it to a worker.
-                position: Position(applied.index.max(self.member.followers.told_committed())),
+                position: self.member.ledger.proved(committed, self.id),
                 waited: Duration::ZERO,
                 everywhere: newest.everywhere,
                 complete: newest.complete,
@@ -337,7 +345,7 @@ impl Leadership {
 
     /// Whether a worker has entries that the log has lost, or can no longer tell from such.
     pub async fn compare(&self, worker: CompareHead) -> Option<Parting> {
-        let (head, address) = (worker.furthest(), worker.address);
+        let (head, address) = (worker.furthest_replayable(), worker.address);
         // After this, the worker's head cannot be from a later leader, and this term has begun in the state.
         timeout(HOLD, self.proofs.begun_later(false)).await.ok()?;
         let applied = self.member.ledger.applied();
@@ -373,6 +381,11 @@ impl Leadership {
         if self.is_waiting_for_room.load(Relaxed) {
             status.add_problem("writes are waiting for room on the voters' disks");
         }
+        if let Some(refusal) = self.holders.refusal() {
+            status.add_problem(refusal.message.clone());
+        } else if self.holders.are_missed() && self.member.ledger.gate().is_shut() {
+            status.add_problem("writes are waiting for a worker to sync them");
+        }
         for (worker, (head, at)) in &*self.diverged.lock() {
             if at.elapsed() < PARTING_SHOWN {
                 status.add_problem(describe_parting(worker, *head));
@@ -401,7 +414,8 @@ impl Leadership {
                 sleep(RETRY_PAUSE).await;
                 continue;
             };
-            let (position, everywhere) = (Position(committed.index()), self.everywhere());
+            let position = self.member.ledger.proved(Position(committed.index()), self.id);
+            let everywhere = self.everywhere();
             // It is read after the round, so it is not before the time of any entry that the proof covers.
             let (time, arrival) = (self.now(), self.host.uptime());
             let complete = self.complete_news();

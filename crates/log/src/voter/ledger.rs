@@ -17,10 +17,12 @@ use tokio::time::{Instant, timeout_at};
 use weir_cluster::{Entry, Stamp};
 use weir_commit::{History, Proposal};
 use weir_net::Host;
+use weir_planted::Bug;
 use weir_types::Position;
 
+use super::holders::Gate;
 use super::storage::Storage;
-use super::types::{Checkpoint, LogId, RaftEntry, Snapshot, Types, log_id, stamp};
+use super::types::{Checkpoint, LeaderId, LogId, RaftEntry, Snapshot, Types, log_id, stamp};
 use crate::encoded::{Encoded, process};
 use crate::protocol::Fetched;
 
@@ -41,6 +43,8 @@ struct Shared {
     host: Host,
     storage: Storage,
     applied: watch::Sender<Checkpoint>,
+    /// It takes in an entry just after that shows as applied, and before its leader is told so.
+    gate: watch::Sender<Gate>,
     history: Arc<tokio::sync::Mutex<History>>,
     history_bytes: u64,
     notes: Mutex<Notes>,
@@ -71,8 +75,9 @@ impl Ledger {
         let base = storage.contents().base.clone().expect("a voter that has caught up has a base");
         storage.note_format(base.state.format);
         let history = Arc::new(History::new(base.position(), history_bytes).into());
+        let gate = watch::Sender::new(Gate::new(base.position()));
         let (applied, notes) = (watch::Sender::new(base), Mutex::default());
-        Self(Arc::new(Shared { host, storage, applied, history, history_bytes, notes }))
+        Self(Arc::new(Shared { host, storage, applied, gate, history, history_bytes, notes }))
     }
 
     pub fn applied(&self) -> Checkpoint {
@@ -82,6 +87,27 @@ impl Ledger {
     /// Waits until an entry after `index` has been applied.
     pub async fn until_past(&self, index: u64) {
         let _ = self.0.applied.subscribe().wait_for(|applied| applied.id.index > index).await;
+    }
+
+    /// Nothing more is applied or held until this is dropped.
+    pub fn gate(&self) -> watch::Ref<'_, Gate> {
+        self.0.gate.borrow()
+    }
+
+    pub async fn until_gate(&self, passes: impl Fn(&Gate) -> bool) {
+        let _ = self.0.gate.subscribe().wait_for(passes).await;
+    }
+
+    /// Takes in that a worker holds all up to `position`, which this log has.
+    pub fn hold(&self, position: Position) {
+        self.0.gate.send_if_modified(|gate| gate.hold(position));
+    }
+
+    /// The position for a proof of freshness by `leader`, which has found that nothing after `committed` was.
+    pub fn proved(&self, committed: Position, leader: LeaderId) -> Position {
+        let applied = self.0.applied.borrow().id;
+        let end = self.gate().end_of_proofs(Position(applied.index));
+        end.filter(|_| applied.leader_id == leader).map_or(committed, |end| end.min(committed))
     }
 
     /// The last position that has been dropped.
@@ -111,11 +137,13 @@ impl Ledger {
 
     /// What to tell a worker that has everything up to `last`, by `deadline`. Also gives what it then has.
     pub async fn fetch(&self, last: Stamp, deadline: Instant) -> (Fetched, Stamp) {
-        let (after, mut applied) = (last.position, self.0.applied.subscribe());
-        let _ = timeout_at(deadline, applied.wait_for(|applied| applied.position() > after))
-            .await
-            .is_ok();
-        let head = applied.borrow().position();
+        let (after, applied) = (last.position, &self.0.applied);
+        let shown = |gate: &Gate| match Bug::ShowUnheldWrite.is_planted() {
+            true => applied.borrow().position(),
+            false => gate.shown(),
+        };
+        let _ = timeout_at(deadline, self.until_gate(|gate| shown(gate) > after)).await;
+        let head = shown(&self.gate());
         let read = self.0.storage.read_to_send(after.0 + 1..head.0 + 1).await;
         let notes = self.0.notes.lock();
         let is_past = applied.borrow().position() >= after;
@@ -166,6 +194,10 @@ impl Ledger {
         self.0.storage.note_committed(&after, entry.is_write());
         let state = after.state.clone();
         self.show_applied(after);
+        self.0.gate.send_modify(|gate| {
+            gate.apply(&entry, &state);
+            gate.hold(proposal.as_ref().map_or(Position(0), |it| it.held));
+        });
         if proposal.as_ref().is_some_and(|it| it.is_from_stream) {
             *history = History::new(Position(id.index), self.0.history_bytes);
             return;
@@ -254,7 +286,9 @@ impl RaftStateMachine<Types> for Ledger {
         // Dropped before the base shows as applied, or a worker could be served the entries that it
         // replaces, which may never have been committed.
         self.0.storage.start_from(&base);
+        let gate = Gate::new(base.position());
         self.show_applied(base);
+        self.0.gate.send_replace(gate);
         Ok(())
     }
 

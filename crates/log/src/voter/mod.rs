@@ -1,6 +1,6 @@
 //! A node that keeps the log.
 //!
-//! Nothing is acknowledged, or shown to a worker, before a majority of the voters have synced it.
+//! Nothing is acknowledged, or shown to a worker, before a majority of the voters have synced it. A write also waits until a worker [holds](holders) it.
 //! A voter first [recovers](recovery), then runs Raft, and [leads](leadership) when elected.
 
 mod admission;
@@ -14,6 +14,7 @@ mod fitness;
 mod followers;
 pub(crate) mod forgetting;
 mod headroom;
+mod holders;
 mod idling;
 pub(crate) mod intake;
 mod leadership;
@@ -36,7 +37,8 @@ mod storage;
 #[cfg(test)]
 mod tests;
 pub(crate) mod types;
-mod watermark;
+mod verdicts;
+pub(crate) mod watermark;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -57,7 +59,7 @@ use recovery::Recovery;
 use storage::Storage;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
-use types::{LeaderId, Raft, Runtime};
+use types::{Checkpoint, LeaderId, Raft, Runtime};
 use weir_cluster::{Roster, Stamp, Term};
 use weir_net::{Address, Endpoint, Host, Request};
 use weir_types::Position;
@@ -65,8 +67,8 @@ use weir_types::Position;
 use crate::draws::Draw;
 use crate::fan_out::FanOut;
 use crate::protocol::{
-    AskTerm, CallLocks, Confirm, Confirmed, Fetch, Fetched, HOLD, ReadIndex, SUBMIT_TIMEOUT,
-    Submit, Verdict,
+    AskTerm, CallLocks, Confirm, Confirmed, Fetch, Fetched, HOLD, KEEP_TIMEOUT, Keep, ReadIndex,
+    SUBMIT_TIMEOUT, Submit, Verdict,
 };
 use crate::{FolderMark, LogDisk};
 
@@ -141,6 +143,7 @@ struct Member {
 #[derive(Clone)]
 struct Metrics {
     position: Gauge,
+    held: Gauge,
     truncated: Gauge,
     term: Gauge,
     leading: Gauge,
@@ -155,6 +158,10 @@ impl Metrics {
     fn register(host: &Host) -> Self {
         Self {
             position: host.metric("log_position", "The last position known to be committed"),
+            held: host.metric(
+                "log_held_position",
+                "The last position that a worker has synced, once writes wait for that",
+            ),
             truncated: host.metric("log_truncated_position", "The last position dropped"),
             term: host.metric("log_term", "The Raft term, counted within the epoch"),
             leading: host.metric("log_leading", "1 while this voter leads"),
@@ -333,6 +340,7 @@ impl Shared {
                 biased;
                 _ = member.until_leading(|leading| leading != Some(id)) => {}
                 () = leadership.raise_format(&self.endpoint) => {}
+                () = leadership.keep_holders(&self.endpoint) => {}
                 () = self.watch_fitness(&leadership) => {}
                 () = leadership.run(queues, &self.endpoint, || self.voters()) => {}
             }
@@ -412,6 +420,12 @@ impl Shared {
                     voter.call_leader(&leader, request, patience).await?
                 }
             }
+        });
+        self.serve(|voter, request: Keep| async move {
+            let holder = request.holder.clone();
+            // The voter may be at the location that a worker once had.
+            (holder.as_str() != voter.endpoint.address().as_str()).then_some(())?;
+            voter.endpoint.call(&holder, request, KEEP_TIMEOUT).await.ok()?
         });
         self.serve(|voter, AskTerm| async move { voter.term() });
         self.serve(|voter, request: ReadIndex| async move {
@@ -511,7 +525,10 @@ impl Member {
                 alive = self.raft.trigger().snapshot().await;
             }
             alive.unwrap_or_else(|error| panic!("the log has stopped: {error}"));
-            let applied = self.ledger.applied().id;
+            let Checkpoint { id: applied, state, .. } = self.ledger.applied();
+            if state.requires_copies {
+                self.metrics.held.set(self.ledger.gate().held().0 as i64);
+            }
             self.metrics.position.set(applied.index as i64);
             self.metrics.truncated.set(self.ledger.truncated().0 as i64);
             self.metrics.term.set(types::term(applied.leader_id).elections() as i64);

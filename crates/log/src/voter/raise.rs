@@ -29,7 +29,7 @@ impl Leadership {
         let mut holdout = None;
         loop {
             let applied = self.member.ledger.applied();
-            let (state, position) = (&applied.state, applied.position());
+            let state = &applied.state;
             if state.format >= Version::NEWEST {
                 return std::future::pending().await;
             } else if !state.placement.is_placed() {
@@ -42,12 +42,9 @@ impl Leadership {
             };
             match common {
                 Ok(to) => {
-                    let id = CommitRequestId { origin: self.host.random(), sequence: 0 };
-                    let commands = vec![Command::RaiseFormat { base: state.placement.version, to }];
-                    let commit_request =
-                        CommitRequest { commands, ..CommitRequest::new(id, position) };
                     // The next round sees the outcome.
-                    self.submit(Submit(vec![Envelope::new(&commit_request, position)])).await;
+                    self.submit_command(Command::RaiseFormat { base: state.placement.version, to })
+                        .await;
                     sleep(OUTCOME_POLL).await;
                     continue;
                 }
@@ -59,6 +56,15 @@ impl Leadership {
             }
             sleep(ASK_INTERVAL).await;
         }
+    }
+
+    /// Waits for the verdict on a `command` of the leader's own, whose outcome the state will show.
+    pub(super) async fn submit_command(&self, command: Command) {
+        let position = self.member.ledger.applied().position();
+        let id = CommitRequestId { origin: self.host.random(), sequence: 0 };
+        let commit_request =
+            CommitRequest { commands: vec![command], ..CommitRequest::new(id, position) };
+        self.submit(Submit(vec![Envelope::new(&commit_request, position)])).await;
     }
 }
 

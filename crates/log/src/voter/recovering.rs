@@ -24,7 +24,7 @@ use super::types::{Checkpoint, LogId, Vote, stamp};
 use super::{Member, Shared};
 use crate::folder_mark::{AskLastContact, AskProvenance};
 use crate::freshness::Moment;
-use crate::protocol::{AskCut, CompareHead, CopyLog, OfferEntries, Parting};
+use crate::protocol::{AskCut, AskHeld, CompareHead, CopyLog, OfferEntries, Parting};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A voter that may go on by its receipt at first waits only this long for a node, which may be away.
@@ -272,8 +272,9 @@ impl Shared {
     async fn question(&self, worker: &Address) -> Statement {
         let provenance = self.endpoint.call(worker, AskProvenance, ASK_TIMEOUT);
         let contact = self.endpoint.call(worker, AskLastContact, ASK_TIMEOUT);
-        let (provenance, contact) = join(provenance, contact).await;
-        Statement { worker: worker.clone(), provenance, contact }
+        let held = self.endpoint.call(worker, AskHeld, ASK_TIMEOUT);
+        let (provenance, contact, held) = join3(provenance, contact, held).await;
+        Statement { worker: worker.clone(), provenance, contact, held }
     }
 
     /// What the other voters say of their folders and their receipts.

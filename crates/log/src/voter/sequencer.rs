@@ -20,6 +20,7 @@ use super::leadership::Leadership;
 use super::lock_polls::{LockPolls, LockTicket};
 use super::next_entry::NextEntry;
 use super::types::LogId;
+use super::verdicts::{Outbox, Verdicts};
 use crate::encoded::{Encoded, process};
 use crate::protocol::{Envelope, Lanes, Refusal, Ticket, Verdict};
 
@@ -49,8 +50,9 @@ pub struct Queues {
 pub struct Sequencer<'a> {
     leadership: &'a Leadership,
     checker: Arc<Mutex<Checker>>,
-    /// Each gives out the verdicts of one entry and counts them, or gives `None` if it did not commit in its place.
-    in_flight: FuturesOrdered<BoxFuture<'static, Option<usize>>>,
+    /// Each gives the verdicts of one entry, or `None` if it did not commit in its place.
+    in_flight: FuturesOrdered<BoxFuture<'static, Option<Verdicts>>>,
+    outbox: Outbox,
     /// Whether each of those is a command's.
     are_commands: VecDeque<bool>,
     last_proposed: Instant,
@@ -74,6 +76,7 @@ impl<'a> Sequencer<'a> {
             leadership,
             checker,
             in_flight: FuturesOrdered::new(),
+            outbox: Outbox::default(),
             are_commands: VecDeque::new(),
             last_proposed: Instant::now(),
             idling: Idling::default(),
@@ -107,15 +110,20 @@ impl<'a> Sequencer<'a> {
             }
             let is_admitted = held.is_empty() && closure.is_none_or(|it| it.is_for_bulk_only);
             let is_bulk_admitted = held.is_empty() && closure.is_none();
-            let due = next.due(policy.interval, (self.last_proposed, self.in_flight.is_empty()));
+            let due = next.due(policy.interval, (self.last_proposed, self.has_answered_all()));
             let idle = self.idling.interval(&self.leadership.disks(), policy.floor);
             let idle = if self.checker.lock().needs_entry() { policy.interval } else { idle };
             let has_lock_work = self.checker.lock().has_lock_work();
             let tickets = tokio::select! {
                 biased;
+                given = self.outbox.give_next(&self.leadership.member.ledger) => {
+                    next.expect(given, Instant::now());
+                    continue;
+                }
                 Some(verdicts) = self.in_flight.next() => {
                     self.are_commands.pop_front();
-                    next.expect(verdicts?, Instant::now());
+                    let given = self.outbox.post(verdicts?, &self.leadership.member.ledger);
+                    next.expect(given, Instant::now());
                     self.resume_locks().await;
                     continue;
                 }
@@ -159,6 +167,10 @@ impl<'a> Sequencer<'a> {
             };
             self.propose(tickets, policy.floor).await?;
         }
+    }
+
+    fn has_answered_all(&self) -> bool {
+        self.in_flight.is_empty() && self.outbox.is_empty()
     }
 
     /// Gives the locks their turns after an entry, so that a flood of commits cannot starve them.
@@ -220,6 +232,7 @@ impl<'a> Sequencer<'a> {
         let position = checker.lock().next_position();
         let now = self.leadership.begin_entry(position, &envelopes);
         checker.lock().observe(self.leadership.rooms());
+        checker.lock().refuse_rows(self.leadership.holders.refusal());
         checker.lock().stop_awaiting(|worker, start| self.leadership.has_no_locks(worker, start));
         let check = move || (checker.lock().propose(&history, envelopes, now, floor), history);
         let ((proposal, verdicts), history) = process(host, bytes, check).await;
@@ -237,14 +250,11 @@ impl<'a> Sequencer<'a> {
         let work = self.checker.lock().last_work().max(proposal.entry.size() as u64);
         let bulk_work = (work as f64 * bulk_bytes as f64 / bytes.max(1) as f64) as u64;
         self.leadership.admission.lock().propose(position, work, bulk_work, Instant::now());
-        let committed = send(self.leadership, proposal).await?;
+        let held = member.ledger.gate().held();
+        let committed = send(self.leadership, Proposal { held, ..proposal }).await?;
         let settle = async move {
             committed.await.filter(|id| id.index == position.0)?;
-            let count = verdicts.len();
-            for (sender, verdict) in senders.into_iter().zip(verdicts) {
-                verdict.map(|verdict| sender.send(verdict));
-            }
-            Some(count)
+            Some(Verdicts(senders.into_iter().zip(verdicts).collect()))
         };
         self.in_flight.push_back(settle.boxed());
         Some(())

@@ -3,13 +3,15 @@
 //! A log that is cut short, or loses its last sector, looks like one that a crash has torn. The *watermark* tells them apart:
 //! it is written after an entry is durable and before that is acknowledged, so no crash leaves a log that ends below it.
 //! Two slots take turns, so a torn write leaves the previous watermark.
+//!
+//! A worker's [copy of the log](crate::log_copy) keeps its note in the same way.
 
 use std::io;
 
 use super::types::{LeaderId, LogId};
 use crate::LogDisk;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Watermark {
     pub id: Option<LogId>,
     slot: usize,
@@ -26,6 +28,18 @@ impl Watermark {
         let Some(higher) = id.filter(|_| id > self.id) else { return Ok(self) };
         let slot = 1 - self.slot;
         disk.set_watermark(slot, encode(higher)).await.map(|()| Self { id, slot })
+    }
+
+    /// Writes it in the other slot too, so that no later one needs room on the disk.
+    pub async fn reserve(self, disk: &dyn LogDisk) -> io::Result<()> {
+        disk.set_watermark(1 - self.slot, self.id.map(encode).unwrap_or_default()).await
+    }
+
+    /// Leaves the disk with none.
+    pub async fn erase(disk: &dyn LogDisk) -> io::Result<Self> {
+        let zeros = vec![0; encode(LogId::new(LeaderId { term: 0, node_id: 0 }, 0)).len()];
+        disk.set_watermark(0, zeros.clone()).await?;
+        disk.set_watermark(1, zeros).await.map(|()| Self::default())
     }
 }
 

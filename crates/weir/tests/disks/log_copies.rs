@@ -24,7 +24,7 @@ fn position(cluster: &Cluster) -> f64 {
     cluster.status().unwrap()["cluster"]["position"].as_f64().unwrap()
 }
 
-fn await_metric(worker: &Node, name: &str, least: f64) {
+pub fn await_metric(worker: &Node, name: &str, least: f64) {
     wait_for(name, || {
         ensure!(worker.metrics()?.get(name)? >= least);
         Ok(())
@@ -42,8 +42,8 @@ fn start_with_no_log(cluster: &mut Cluster) {
     cluster.workers.iter_mut().chain(&mut cluster.voters).for_each(|node| node.start().unwrap());
 }
 
-/// Has each worker `end` after a write that those before it lack. If that `is_crash`, the voter must be forced.
-fn end_at_different_writes(is_crash: bool, end: impl Fn(&mut Node)) {
+/// Has each worker `end` after a write that those before it lack.
+fn end_at_different_writes(end: impl Fn(&mut Node)) {
     let (mut cluster, mut ids, mut acknowledged) = (with_notes(), 0.., Vec::new());
     let mut client = cluster.workers[3].connect().unwrap();
     for nth in 0..4 {
@@ -57,9 +57,6 @@ fn end_at_different_writes(is_crash: bool, end: impl Fn(&mut Node)) {
         end(&mut cluster.workers[nth]);
     }
     start_with_no_log(&mut cluster);
-    if is_crash {
-        cluster.await_doubt_of_last_writes().and_then(|()| cluster.force_most_voters()).unwrap();
-    }
     cluster.wait_healthy().unwrap();
     assert_eq!(cluster.status().unwrap()["cluster"]["warnings"].to_string(), "[]");
     for worker in &cluster.workers {
@@ -72,12 +69,12 @@ fn end_at_different_writes(is_crash: bool, end: impl Fn(&mut Node)) {
 
 #[test]
 fn workers_that_stop_at_different_writes_restart_the_log() {
-    end_at_different_writes(false, stop);
+    end_at_different_writes(stop);
 }
 
 #[test]
 fn workers_that_have_restarted_between_their_stops_restart_the_log() {
-    end_at_different_writes(false, |worker| {
+    end_at_different_writes(|worker| {
         stop(worker);
         worker.start().unwrap();
         let read =
@@ -89,7 +86,7 @@ fn workers_that_have_restarted_between_their_stops_restart_the_log() {
 
 #[test]
 fn workers_that_crash_at_different_flushes_restart_the_log() {
-    end_at_different_writes(true, |worker| {
+    end_at_different_writes(|worker| {
         let applied = worker.metrics().unwrap().get("weir_store_applied_position").unwrap();
         await_metric(worker, "weir_store_durable_position", applied);
         worker.kill().unwrap();

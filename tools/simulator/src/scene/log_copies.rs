@@ -19,29 +19,29 @@ use crate::world::World;
 /// A new copy reaches back to the voters' cut within this time, even if that stands still.
 const BACKFILLING: Millis = 40_000;
 
-fn copy_of(world: &World, worker: usize) -> SimulatedDisk {
+pub fn copy_of(world: &World, worker: usize) -> SimulatedDisk {
     let Disk::Store(_, copy) = &world.nodes[&Name::Worker(worker)].disk else { unreachable!() };
     copy.clone()
 }
 
 /// The numbers of the workers that keep copies, and that of the spare.
-fn cast(world: &mut World) -> Result<([usize; 3], usize)> {
+pub fn cast(world: &mut World) -> Result<([usize; 3], usize)> {
     world.run_for(SYNCING);
     let (copiers, spare): (Vec<_>, Vec<_>) = (0..4).partition(|&it| copy_of(world, it).bytes() > 0);
     Ok((copiers.try_into().ok().context("there are not three copies")?, spare[0]))
 }
 
-fn lose_all_power(world: &mut World) {
+pub fn lose_all_power(world: &mut World) {
     world.nodes.values_mut().for_each(|node| node.power_off());
 }
 
 /// Starts every node, and some of them on other `disks`.
-fn start_with(world: &mut World, disks: Vec<(Name, Disk)>) {
+pub fn start_with(world: &mut World, disks: Vec<(Name, Disk)>) {
     restore(world, disks);
     world.workers().into_iter().for_each(|worker| world.start(worker));
 }
 
-fn expect_everywhere(world: &mut World, batches: &[usize]) -> Result<()> {
+pub fn expect_everywhere(world: &mut World, batches: &[usize]) -> Result<()> {
     await_health(world)?;
     (0..4).try_for_each(|worker| execute(world, worker, &has_only(batches)))?;
     await_equal_replicas(world)

@@ -119,9 +119,7 @@ pub fn without_the_log(world: &mut World) -> Result<String> {
     let old = back_up(world, world.voters());
     execute(world, 0, "INSERT INTO quiet VALUES (1, 0)")?;
     let empty = Vec::from_iter(world.voters().into_iter().map(|it| (it, Disk::empty(it, 0))));
-    for (port, disks, are_empty) in
-        [(1, None, false), (2, Some(old), false), (1, Some(empty), true)]
-    {
+    for (port, disks) in [(1, None), (2, Some(old)), (1, Some(empty))] {
         world.run_for(FLUSHING);
         let disks = disks.unwrap_or_else(|| back_up(world, world.voters()));
         // The stores stop at one position.
@@ -130,9 +128,6 @@ pub fn without_the_log(world: &mut World) -> Result<String> {
         start_at_port(world, port);
         world.run_for(2000);
         restore(world, disks);
-        if are_empty {
-            force_past_last_writes(world)?;
-        }
         check_rows(world)?;
         execute(world, 0, "SELECT 1 / count(*) FROM quiet")?;
     }

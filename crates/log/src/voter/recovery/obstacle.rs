@@ -209,7 +209,7 @@ impl fmt::Display for Obstacle {
             }
             Self::LastWrites => f.write_str(
                 "the last writes may be on no folder: most voters' are empty or have been put back, \
-                 and not every worker has kept running or stopped cleanly",
+                 and not every worker can vouch for them",
             ),
             Self::UnreceivedWrite { position, worker } => write!(
                 f,

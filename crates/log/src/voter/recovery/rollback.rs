@@ -40,6 +40,7 @@ use super::proof::{self, Account, Evidence, Verdict};
 use super::witnesses::{LAPSE, Testimony};
 use super::{Facts, Goal, Next, Obstacle, Recovery, Seating, State};
 use crate::folder_mark::{LastContact, Provenance};
+use crate::protocol::Held;
 use crate::voter::receipt::{self, LastWrite};
 use crate::voter::restore::Resumption;
 use crate::voter::types::{Checkpoint, log_id, stamp, term};
@@ -63,6 +64,7 @@ pub struct Statement {
     pub worker: Address,
     pub provenance: Result<Provenance, CallError>,
     pub contact: Result<Option<LastContact>, CallError>,
+    pub held: Result<Held, CallError>,
 }
 
 /// What another voter says of itself.
@@ -182,6 +184,8 @@ impl Recovery {
         let originals = others.iter().filter(|it| it.is_original).count();
         let evidence = Evidence {
             members: members.collect::<Result<_, _>>()?,
+            are_writes_held: start.state.requires_copies
+                && statements.len() == start.state.placement.workers.len(),
             end: stamp(start.id),
             joins: placement_of(&start).joins(),
             lost_watermark: self.heads.note_watermark(start.id, facts.acknowledged),
@@ -222,25 +226,23 @@ impl Recovery {
     /// What a member's `statement` adds to the evidence. One that has been passed over vouches for nothing.
     fn account(
         &self,
-        Statement { worker, provenance, contact }: &Statement,
+        Statement { worker, provenance, contact, held }: &Statement,
         visited: &[Testimony],
         facts: &Facts,
     ) -> Result<Account, Obstacle> {
-        let (provenance, contact) = match (provenance, contact) {
-            (Ok(provenance), Ok(contact)) => (*provenance, *contact),
-            // A worker of release 0.3 cannot tell.
-            (Ok(provenance), Err(CallError::Refused(_))) => (*provenance, None),
+        let (provenance, contact, held) = match (provenance, &if_known(contact), &if_known(held)) {
+            (Ok(provenance), Ok(contact), Ok(held)) => (*provenance, *contact, *held),
             _ if self.heads.is_forced || self.heads.forgotten.contains(worker) => {
                 Default::default()
             }
-            (Err(error), _) | (_, Err(error)) => {
+            (Err(error), ..) | (_, Err(error), _) | (.., Err(error)) => {
                 return Err(Obstacle::NoAnswer(worker.clone(), error.to_string()));
             }
         };
         let testimony = visited.iter().find(|it| it.node.as_str() == worker.as_str());
         let ran_at_last_write = (testimony.zip(facts.last_write))
             .is_some_and(|(it, write)| it.has_run_for(write.seen.age(facts.moment)));
-        Ok(Account { worker: worker.clone(), provenance, contact, ran_at_last_write })
+        Ok(Account { worker: worker.clone(), provenance, contact, held, ran_at_last_write })
     }
 
     /// Follows [`State::BeginningEpoch`].
@@ -250,6 +252,14 @@ impl Recovery {
         } else {
             Err(Obstacle::LearnedVoters)
         }
+    }
+}
+
+/// A worker of an earlier release refuses a question that it does not know, and so vouches for nothing.
+fn if_known<T: Clone + Default>(answer: &Result<T, CallError>) -> Result<T, CallError> {
+    match answer {
+        Err(CallError::Refused(_)) => Ok(T::default()),
+        answer => answer.clone(),
     }
 }
 

@@ -1,0 +1,65 @@
+# A write waits for one worker
+
+**Problem.** A snapshot of a voter's volume cannot be told from the volume. After a loss of all power, voters on snapshots [lost the last writes](bugs/20.4-snapshots-lost-the-last-writes.md), since no other disk had them yet.
+Three workers already kept [copies of the log](copies-of-the-log.md), and a recovery already read those. What was missing is that anything waited for them.
+
+**Decision.** The leader sends each committed entry to those three, the *holders*. A write is *held* once the first has synced it. Until then it is neither acknowledged nor put in the stream (`log/src/voter/holders/`).
+The rule begins at an entry of its own, `RequireCopies`, which the leader makes once the format is 5 and a holder has answered. Earlier positions are vouched for [as before](proof-or-force.md).
+
+The options below were argued, and not measured.
+
+## Where to wait
+
+A write that a read has shown must not be lost either. Nor must a block of a sequence, a backup, or what an upstream has been told.
+
+| Option | |
+|---|---|
+| Only verdicts wait | A read could show a write that is then lost |
+| Each worker gets entries at once, and shows them later | How far they are held would have to follow each entry down the tree, and every reader of the stream would have to mind it |
+| The holders are the roots of the tree | One slow disk would hold up all the workers below it |
+| Holders sync beside the voters, before the commit | It saves one fsync's time. But a copy would have entries that are not committed, and recovery rests on its having none |
+| **The stream waits, at the voters** | One gate covers all that shows a write. The holders get each entry twice |
+
+Verdicts wait in a queue of their own, so they take no place among the entries in flight. Locks are handed over when a commit is proposed, as before. A verdict on an entry about nodes does not wait.
+Followers learn how far the log is held from the next proposal, so a worker that can reach only a follower gets the last write up to 100 ms later.
+
+**Proofs of freshness stop at the gate.** Otherwise each strict read would wait for a holder's fsync, and all reads would fail a second after the holders hung.
+We first had them stop there always. But a worker that is marked down must find that out from any fresh proof, and other leases too run from the commit. So a proof leaves out only rows, and never a command.
+
+## Who holds
+
+The placement names the holders, by the rule that already chose who keeps a copy. The plan was that a proof needs just their copies. That is sound only if no other worker can take over without one of them, and then three failures would stop all writes in a cluster of any size.
+Nor could an entry name their successors to the workers, since it would wait at the gate. So the leader pushes, and after a second in which no holder has kept up it also feeds three *stand-ins*, with no entry. A worker that is marked down will do, since one that is stopping has its last clients to serve.
+
+The price is that the new basis of proof, `Copies`, needs *every* member's folder and copy. If one is lost, the older bases still apply. So none of those could be removed:
+
+| Basis | Still needed for |
+|---|---|
+| `Folders` | A loss of power that also costs a worker its disk. To wait for force there would make a minority's failure need an operator |
+| `Workers`, `Receipts` | Positions before the rule, and a worker on an old disk beside others that have kept running |
+
+**What is left** is that most voters return on snapshots, *and* each worker that had synced a write loses its disk or is restored too. To the nodes that looks like a loss of power with one dead disk. All three holders get each entry at once, so it takes all three, unless two were slow or away.
+To wait for two of the three would cover any one, at the latency of the second fastest.
+
+## Room
+
+A copy used to stop at an eighth of the free space, which is how seconds were lost. A holder now drops its copy and begins again with the latest entries. If it kept the whole log since the voters' cut, a small disk would turn writes away.
+
+With no room at all, a write that is already committed would shut the gate for good, and the `DROP` that frees room could not pass. To lift the rule then would make the proof unsound.
+So every worker has a *note*: two slots that are allocated beforehand, and overwritten with a stamp. It is raised before a copy is dropped, and in place of a copy when no holder can make one. A recovery that ends before some note knows of the loss, and waits.
+Writes that add rows are refused after 3 s of that. A folder with no note is new or damaged, and vouches for nothing.
+
+A copy that starts beyond its own store no longer makes that worker diverge after a forced recovery. It is set aside alone. Otherwise three workers with shortened copies would each wait for the others to serve their shards.
+
+## What it costs
+
+In the simulator (`simulate 0..3 --scene failing-holders`), for a connection and one write:
+
+| | ms |
+|---|--:|
+| All holders sound | 30 |
+| Two of three hang | 30 to 40 |
+| All three hang, and a stand-in takes over | 1,040 |
+| The leader is cut off from every worker, and goes by way of a follower | 1,200 |
+
+A worker that dies is marked down after 1,500 ms.
