@@ -25,7 +25,7 @@ use self::files::Contents;
 pub use self::files::MarkFiles;
 use crate::Stream;
 use crate::freshness::SPREAD;
-use crate::voter::recovery::witnesses::Visits;
+use crate::voter::resignation::GoBetween;
 
 const MARK: &str = "original";
 const CLEAN_STOP: &str = "stopped";
@@ -117,6 +117,8 @@ struct Known {
     provenance: Provenance,
     last_contact: Option<LastContact>,
     possible_loss: Option<i64>,
+    /// It has one once it is served.
+    go_between: Option<Arc<GoBetween>>,
 }
 
 impl FolderMark {
@@ -141,6 +143,7 @@ impl FolderMark {
             provenance,
             last_contact: stop.and_then(|stop| LastContact::from_text(&stop.text)),
             possible_loss: files.read(POSSIBLE_LOSS)?.map(|it| it.text.parse().unwrap_or(0)),
+            go_between: None,
         };
         Ok(Self { files, known: Arc::new(known.into()) })
     }
@@ -167,7 +170,7 @@ impl FolderMark {
 
     /// Shows the mark to the voters, and notes their visits. Call it before a worker's stream starts.
     pub fn serve(&self, endpoint: &Endpoint) {
-        Visits::serve(endpoint);
+        self.known.lock().go_between = Some(GoBetween::serve(endpoint));
         let known = self.known.clone();
         endpoint.serve(move |AskProvenance| std::future::ready(known.lock().provenance));
         let known = self.known.clone();
@@ -200,6 +203,10 @@ impl FolderMark {
 
     /// Stops a worker cleanly, once it has no clients left. `save` is to make all that its stream has received durable.
     pub async fn stop(&self, host: &Host, stream: &Stream, save: impl Future<Output = ()>) {
+        let go_between = self.known.lock().go_between.clone();
+        if let Some(go_between) = go_between {
+            go_between.resign(&stream.head().state.clone()).await;
+        }
         self.note_contact(stream);
         let contact = self.known.lock().last_contact;
         join(save, stream.await_own_copy()).await;

@@ -20,7 +20,7 @@
 //! A token is issued while the old life still runs, and any question from a later one voids it, so no late message can
 //! bring it back. A witness keeps it in memory only. Whatever is lost or forgotten, the voter merely recovers as usual.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,7 +36,7 @@ use crate::freshness::Moment;
 
 /// Only a voter of so many says farewell.
 const SEATS: usize = 3;
-const CALL_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What a voter writes last, before it stops.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,31 +110,52 @@ enum Stage {
     Claimed(u64),
 }
 
-/// The last token that a witness has issued to each voter, and when.
+/// The last token that a witness has issued to each voter.
 #[derive(Default)]
-pub struct Tokens(BTreeMap<Address, (u64, Moment, Stage)>);
+pub struct Tokens(BTreeMap<Address, IssuedToken>);
+
+struct IssuedToken {
+    token: u64,
+    at: Moment,
+    stage: Stage,
+    /// The workers that have [resigned](super::resignation) for it.
+    resigned: BTreeSet<Address>,
+}
 
 impl Tokens {
     fn issue(&mut self, voter: Address, token: u64, now: Moment) {
-        self.0.insert(voter, (token, now, Stage::Issued));
+        self.0.insert(
+            voter,
+            IssuedToken { token, at: now, stage: Stage::Issued, resigned: BTreeSet::new() },
+        );
     }
 
     fn note_left(&mut self, voter: &Address, token: u64) {
-        if let Some((issued, _, stage @ Stage::Issued)) = self.0.get_mut(voter)
-            && *issued == token
+        if let Some(issued) = self.0.get_mut(voter)
+            && (issued.token, issued.stage) == (token, Stage::Issued)
         {
-            *stage = Stage::Left;
+            issued.stage = Stage::Left;
         }
     }
 
     fn claim(&mut self, voter: &Address, life: u64, now: Moment) -> Option<u64> {
-        let (token, issued_at, stage) = self.0.remove(voter)?;
+        let issued @ IssuedToken { token, at, stage, .. } = self.0.remove(voter)?;
         let is_due = stage == Stage::Left || stage == Stage::Claimed(life);
-        (is_due && issued_at.age(now) < LIFETIME).then(|| {
+        (is_due && at.age(now) < LIFETIME).then(|| {
             // The reply may be lost.
-            self.0.insert(voter.clone(), (token, issued_at, Stage::Claimed(life)));
+            self.0.insert(voter.clone(), IssuedToken { stage: Stage::Claimed(life), ..issued });
             token
         })
+    }
+
+    /// Those that still count, each with its voter and its age.
+    pub fn list(&self, now: Moment) -> Vec<(Address, u64, Duration)> {
+        let all = self.0.iter().map(|(voter, it)| (voter.clone(), it.token, it.at.age(now)));
+        all.filter(|(.., age)| *age < LIFETIME).collect()
+    }
+
+    pub fn resigned(&mut self, token: u64) -> Option<&mut BTreeSet<Address>> {
+        Some(&mut self.0.values_mut().find(|it| it.token == token)?.resigned)
     }
 }
 
@@ -157,7 +178,7 @@ impl Shared {
             witness.tokens.lock().note_left(&voter, token);
         });
         self.serve(|witness, AskTokenAge(voter)| async move {
-            let (_, issued_at, _) = *witness.tokens.lock().0.get(&voter)?;
+            let issued_at = witness.tokens.lock().0.get(&voter)?.at;
             Some(issued_at.age(Moment::now(&witness.host)))
         });
         // A life that keeps no receipt is a line by itself.

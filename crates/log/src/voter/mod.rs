@@ -28,6 +28,7 @@ mod receipt;
 pub(crate) mod record;
 mod recovering;
 pub(crate) mod recovery;
+pub(crate) mod resignation;
 mod restore;
 mod sequencer;
 mod slowness;
@@ -229,6 +230,7 @@ impl Voter {
         });
         shared.serve_recovery();
         shared.serve_farewells();
+        shared.serve_resignations();
         shared.serve_stakes();
         shared.serve_forgetting();
         shared.mark.serve(&shared.endpoint);

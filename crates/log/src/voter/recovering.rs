@@ -95,16 +95,20 @@ impl Shared {
                 let ends = BTreeMap::from_iter(ends.into_iter().flatten());
                 let placements = Vec::from_iter(ends.values().map(placement_of));
                 let awaited = placements.iter().flat_map(|it| it.awaited());
-                let awaited = awaited.chain(ends.values().flat_map(go_betweens::of)).collect();
+                let go_betweens = ends.values().flat_map(|it| go_betweens::of(&it.state));
+                let awaited = awaited.chain(go_betweens).collect();
                 let workers = self.visit_workers(awaited, self.patience()).await;
                 self.decide(|it, facts| it.visited(unspanned, &ends, &workers, facts))
             }
             State::UsingToken(answers) => {
                 let end = self.end_of_log().await;
-                let began = self.start_of_farewell().await;
-                let go_betweens = end.iter().flat_map(go_betweens::of).collect();
+                let (began, resigned) =
+                    join(self.start_of_farewell(), self.resigned_workers()).await;
+                let go_betweens = end.iter().flat_map(|it| go_betweens::of(&it.state)).collect();
                 let workers = self.visit_workers(go_betweens, ASK_TIMEOUT).await;
-                self.decide(|it, facts| it.used_token(answers, (end, began), &workers, facts))
+                self.decide(|it, facts| {
+                    it.used_token(answers, (end, began), &workers, &resigned, facts)
+                })
             }
             State::Adopting(adoption) => {
                 self.adopt(&adoption).await?;

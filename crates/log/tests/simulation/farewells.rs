@@ -186,6 +186,49 @@ fn of_two_lives_that_follow_one_farewell_only_the_first_goes_on() {
     }
 }
 
+/// The workers stop too late for the log to mark them down. If one crashes instead, it may have seen another life.
+#[test]
+fn a_voter_that_reboots_cleanly_with_every_worker_goes_on_beside_a_dead_voter() {
+    for is_clean in [true, false] {
+        let mut cluster = Cluster::running(68, 3, 2);
+        cluster.crash("v0");
+        cluster.wait_for_writes();
+        cluster.stop_gracefully("v1");
+        cluster.stop_worker("w0");
+        if is_clean {
+            cluster.stop_worker("w1")
+        } else {
+            cluster.crash("w1")
+        }
+        ["v1", "w0", "w1"].iter().for_each(|node| cluster.restart(node));
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.takes_part("v1"), is_clean);
+        cluster.converge();
+    }
+}
+
+#[test]
+fn workers_do_not_resign_for_a_farewell_that_another_life_has_followed() {
+    let mut cluster = Cluster::running(69, 3, 2);
+    cluster.run_for(2 * SECOND);
+    cluster.cut("v0", "v1", false);
+    cluster.terminate("v1");
+    let disk = cluster.disk("v1").copy();
+    cluster.heal();
+    ["v0", "v1"].iter().for_each(|voter| cluster.cut(voter, "v2", false));
+    cluster.restart_process("v1");
+    cluster.run_until("it go on by its receipt", |it| it.takes_part("v1"));
+    cluster.wait_for_writes();
+    ["v0", "v1"].iter().for_each(|voter| cluster.crash(voter));
+    cluster.heal();
+    ["w0", "w1"].iter().for_each(|worker| cluster.stop_worker(worker));
+    cluster.disk("v1").restore(&disk);
+    ["v1", "w0", "w1"].iter().for_each(|node| cluster.restart(node));
+    cluster.run_for(20 * SECOND);
+    assert!(!cluster.takes_part("v1"));
+    cluster.converge();
+}
+
 /// One voter at a time is out of touch, so that tokens are needed. One voter's disk is now and then a copy of a farewell.
 #[test]
 fn farewells_survive_random_faults() {

@@ -8,11 +8,13 @@
 //! - It visits them all. If one does not answer, it waits until the token and the receipt have [lapsed](LAPSE).
 //!
 //! So either the earlier life has visited the go-between that the later one finds, or it has left that nothing to go on by.
-//! With no go-betweens only the token counts.
+//! With no go-betweens only the token counts. So it does once they have all [resigned](crate::voter::resignation): none has been
+//! found by a life that goes by the receipt, and none can be.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use weir_cluster::Placement;
+use weir_cluster::ClusterState;
 use weir_format::Version;
 use weir_net::Address;
 
@@ -27,10 +29,9 @@ use crate::voter::types::Checkpoint;
 /// Before this format a life of release 0.4 may go on by the token, and visit nobody. So only the token counts.
 const FORMAT: Version = Version(5);
 
-/// Those of a farewell that was said at this `end`.
-pub fn of(end: &Checkpoint) -> impl Iterator<Item = &Address> {
-    let placement: &Placement = &end.state.placement;
-    let is_needed = end.state.format >= FORMAT;
+/// Those of a farewell that was said in this `state`.
+pub fn of(state: &ClusterState) -> impl Iterator<Item = &Address> {
+    let (placement, is_needed) = (&state.placement, state.format >= FORMAT);
     let members = placement.workers.values().filter(move |it| is_needed && it.up && !it.draining);
     members.map(|member| &member.address)
 }
@@ -41,7 +42,7 @@ fn testimony<'a>(worker: &Address, workers: &'a [Testimony]) -> Option<&'a Testi
 
 /// Whether one is among the `workers` that have answered, and has run for the whole `window`.
 pub(super) fn span(end: &Checkpoint, workers: &[Testimony], window: Duration) -> bool {
-    of(end).filter_map(|it| testimony(it, workers)).any(|it| it.has_run_for(window))
+    of(&end.state).filter_map(|it| testimony(it, workers)).any(|it| it.has_run_for(window))
 }
 
 impl Recovery {
@@ -51,15 +52,19 @@ impl Recovery {
         answers: Answers,
         (end, began): (Option<Checkpoint>, Option<(Moment, Duration)>),
         workers: &[Testimony],
+        resigned: &BTreeSet<Address>,
         facts: &Facts,
     ) -> Next {
         let end = end.ok_or(Obstacle::UnreadableLog)?;
+        if of(&end.state).all(|it| resigned.contains(it)) {
+            return facts.seat(&facts.voters).map(State::Admitted);
+        }
         let window = began.map(|(asked, age)| age + asked.age(facts.moment));
         let is_first = window.map(|it| it + it / DRIFT_DIVISOR).is_some_and(|window| {
             let has_seen_other = |it: &Testimony| it.has_seen_stranger(&facts.visitor, window);
             span(&end, workers, window) && !workers.iter().any(has_seen_other)
         });
-        if is_first || of(&end).next().is_none() {
+        if is_first {
             self.outlast_farewell(&end, workers, facts).map(State::Admitted)
         } else {
             self.doubt = Some(Doubt::NoGoBetween);
@@ -74,7 +79,7 @@ impl Recovery {
         workers: &[Testimony],
         facts: &Facts,
     ) -> Result<u64, Obstacle> {
-        if of(end).all(|it| testimony(it, workers).is_some()) {
+        if of(&end.state).all(|it| testimony(it, workers).is_some()) {
             return facts.seat(&facts.voters);
         }
         self.is_first_since_farewell = true;

@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::Placement;
-use weir_net::{Address, Endpoint, Request};
+use weir_net::{Address, Request};
 use weir_planted::Bug;
 
 use super::doubt::{Doubt, Lack};
@@ -99,18 +99,6 @@ impl Visits {
         Self { since, latest: Vec::new() }
     }
 
-    /// Keeps a worker's, for as long as its process runs.
-    pub fn serve(endpoint: &Endpoint) {
-        let (host, node) = (endpoint.host().clone(), endpoint.address().clone());
-        let started = host.uptime();
-        let visits = parking_lot::Mutex::new(Self::new(started));
-        endpoint.serve(move |VisitWorker(visitor)| {
-            let (visits, now) = (&mut *visits.lock(), host.uptime());
-            visits.note(visitor, now);
-            std::future::ready(visits.testify(node.clone(), started, now))
-        });
-    }
-
     pub fn note(&mut self, visitor: Visitor, now: Duration) {
         self.latest.retain(|(it, at)| *it != visitor && now.saturating_sub(*at) < 2 * LIFETIME);
         self.latest.push((visitor, now));
@@ -128,6 +116,12 @@ impl Testimony {
     /// Whether its node's process is older than `age`.
     pub(super) fn has_run_for(&self, age: Duration) -> bool {
         self.running > age
+    }
+
+    /// Whether its node has run for the whole `window`, and no life of `voter` has called on it meanwhile.
+    pub fn has_run_unvisited_by(&self, voter: &Address, window: Duration) -> bool {
+        let mut recent = self.visits.iter().filter(|(_, ago)| *ago <= window);
+        self.has_run_for(window) && recent.all(|(it, _)| it.voter != *voter)
     }
 
     /// Whether its node has had a visit within `window` from the same voter as `known`, but of another line.
