@@ -20,7 +20,7 @@ A write that a read has shown must not be lost either. Nor must a block of a seq
 | Holders sync beside the voters, before the commit | It saves one fsync's time. But a copy would have entries that are not committed, and recovery rests on its having none |
 | **The stream waits, at the voters** | One gate covers all that shows a write. The holders get each entry twice |
 
-Verdicts wait in a queue of their own, so they take no place among the entries in flight. Locks are handed over when a commit is proposed, as before. A verdict on an entry about nodes does not wait.
+Verdicts wait in a queue of their own, so they take no place among the entries in flight. Locks are handed over when a commit is proposed, as before. Refusals wait too, since they can rest on an unheld write. The acceptance of a command about nodes does not.
 Followers learn how far the log is held from the next proposal, so a worker that can reach only a follower gets the last write up to 100 ms later.
 
 **Proofs of freshness stop at the gate.** Otherwise each strict read would wait for a holder's fsync, and all reads would fail a second after the holders hung.

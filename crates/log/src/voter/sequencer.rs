@@ -223,7 +223,8 @@ impl<'a> Sequencer<'a> {
         self.idling.note_entry(floor);
         let (envelopes, senders): (Vec<_>, Vec<oneshot::Sender<Verdict>>) =
             tickets.into_iter().map(|ticket| (ticket.envelope, ticket.verdict)).unzip();
-        self.are_commands.push_back(envelopes.iter().any(|envelope| envelope.has_commands));
+        let has_commands = envelopes.iter().any(|envelope| envelope.has_commands);
+        self.are_commands.push_back(has_commands);
         let size = |envelope: &Envelope| envelope.commit_request.size();
         let bytes: usize = envelopes.iter().map(size).sum();
         let bulk_bytes: usize = envelopes.iter().filter(|it| it.is_bulk()).map(size).sum();
@@ -254,7 +255,11 @@ impl<'a> Sequencer<'a> {
         let committed = send(self.leadership, Proposal { held, ..proposal }).await?;
         let settle = async move {
             committed.await.filter(|id| id.index == position.0)?;
-            Some(Verdicts(senders.into_iter().zip(verdicts).collect()))
+            Some(Verdicts {
+                position,
+                has_commands,
+                all: senders.into_iter().zip(verdicts).collect(),
+            })
         };
         self.in_flight.push_back(settle.boxed());
         Some(())

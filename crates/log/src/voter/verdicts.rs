@@ -1,7 +1,7 @@
 //! The verdicts of entries that have committed, on their way out.
 //!
-//! Those that accept a write wait until a worker [holds](super::holders) it. They wait here, so that they take no place among the
-//! entries in flight. An entry that accepts no such write, such as one about nodes, passes them.
+//! Any verdict may rest on the writes up to its entry, even a refusal. So it waits until a worker [holds](super::holders) those. It waits
+//! here, so that it takes no place among the entries in flight. Only the acceptance of a command about nodes waits for nothing.
 
 use std::collections::VecDeque;
 
@@ -9,17 +9,32 @@ use tokio::sync::oneshot;
 use weir_planted::Bug;
 use weir_types::Position;
 
+use super::holders::Gate;
 use super::ledger::Ledger;
 use crate::protocol::Verdict;
 
-/// Those of one entry, each with its way back. A request with none is sent again.
-pub struct Verdicts(pub Vec<(oneshot::Sender<Verdict>, Option<Verdict>)>);
+/// Those of one entry.
+pub struct Verdicts {
+    pub position: Position,
+    /// Whether the entry was made for a request with commands.
+    pub has_commands: bool,
+    /// Each with its way back. A request with none is sent again.
+    pub all: Vec<(oneshot::Sender<Verdict>, Option<Verdict>)>,
+}
 
 impl Verdicts {
+    /// The last write that they must wait for.
+    fn awaited(&self, gate: &Gate) -> Option<Position> {
+        let write = gate.last_kept_by(self.position)?;
+        let is_accepted = || self.all.iter().all(|(_, it)| *it == Some(Ok(self.position)));
+        let is_about_nodes = self.has_commands && write < self.position && is_accepted();
+        (!is_about_nodes && !self.all.is_empty()).then_some(write)
+    }
+
     /// Gives how many there were.
     fn give(self) -> usize {
-        let count = self.0.len();
-        for (sender, verdict) in self.0 {
+        let count = self.all.len();
+        for (sender, verdict) in self.all {
             verdict.map(|verdict| sender.send(verdict));
         }
         count
@@ -37,11 +52,7 @@ impl Outbox {
 
     /// Gives out `verdicts` now, or keeps them. Tells how many it has given.
     pub fn post(&mut self, verdicts: Verdicts, ledger: &Ledger) -> usize {
-        // A request that was sent again has the position of an earlier entry.
-        let accepted = verdicts.0.iter().filter_map(|(_, it)| it.as_ref()?.as_ref().ok().copied());
-        let gate = ledger.gate();
-        let awaited = accepted.filter(|&position| gate.keeps(position)).max();
-        drop(gate);
+        let awaited = verdicts.awaited(&ledger.gate());
         match awaited.filter(|_| !Bug::AcknowledgeUnheldWrite.is_planted()) {
             Some(write) => self.0.push_back((write, verdicts)),
             None => return verdicts.give(),
@@ -57,4 +68,20 @@ impl Outbox {
         let due = std::iter::from_fn(|| self.0.pop_front_if(|(write, _)| *write <= held));
         due.map(|(_, verdicts)| verdicts.give()).sum()
     }
+}
+
+#[test]
+fn even_a_refusal_waits_for_the_writes_before_it_but_no_command_about_nodes_does() {
+    let gate = super::holders::gate_after("wn.", true);
+    let awaited = |position, has_commands, verdict| {
+        let all = vec![(oneshot::channel().0, Some(verdict))];
+        Verdicts { position: Position(position), has_commands, all }.awaited(&gate)
+    };
+    let (write, refusal) = (Position(11), Err(crate::Refusal::overtaken()));
+    assert_eq!(awaited(12, true, Ok(Position(12))), None);
+    assert_eq!(awaited(11, true, Ok(write)), Some(write));
+    // The request was sent again, was refused, or has changed nothing.
+    assert_eq!(awaited(13, true, Ok(write)), Some(write));
+    assert_eq!(awaited(13, true, refusal), Some(write));
+    assert_eq!(awaited(13, false, Ok(Position(13))), Some(write));
 }

@@ -57,9 +57,9 @@ impl Gate {
         !self.unheld.is_empty()
     }
 
-    /// Whether the entry at `position` is a write that is kept back.
-    pub fn keeps(&self, position: Position) -> bool {
-        self.unheld.binary_search(&position).is_ok()
+    /// The last write that is kept back, of those up to `position`.
+    pub fn last_kept_by(&self, position: Position) -> Option<Position> {
+        self.unheld.iter().rev().find(|write| **write <= position).copied()
     }
 
     /// Where a proof of freshness may stop short, at a leader that has `applied` so much of its own term. Nobody has seen
@@ -74,14 +74,14 @@ impl Gate {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use weir_cluster::Command;
     use weir_types::{Change, TableId};
 
     use super::*;
 
     /// A gate at position 10, after entries that are idle (`.`), have rows (`w`), or are about nodes (`n`).
-    fn after(entries: &str, requires_copies: bool) -> Gate {
+    pub fn after(entries: &str, requires_copies: bool) -> Gate {
         let (mut gate, mut state) = (Gate::new(Position(10)), ClusterState::default());
         state.requires_copies = requires_copies;
         for kind in entries.chars() {
@@ -98,7 +98,10 @@ mod tests {
         assert_eq!(after(".wn.", false).shown(), Position(14));
         assert_eq!(after(".nn.", true).shown(), Position(14));
         let mut gate = after(".wn.w.", true);
-        assert_eq!([12, 13, 15].map(|it| gate.keeps(Position(it))), [true, false, true]);
+        assert_eq!(
+            [11, 14, 15].map(|it| Some(gate.last_kept_by(Position(it))?.0)),
+            [None, Some(12), Some(15)]
+        );
         let shown = [11, 12, 11, 14, 15].map(|held| {
             gate.hold(Position(held));
             gate.shown().0

@@ -24,6 +24,8 @@ use std::time::Duration;
 
 use feed::Feed;
 pub use gate::Gate;
+#[cfg(test)]
+pub use gate::tests::after as gate_after;
 use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
