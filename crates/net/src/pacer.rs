@@ -23,7 +23,7 @@ use crate::Waits;
 /// The sends a second that a node may make, and that it aims for if it is short of time.
 const MOST_SENDS: u32 = 16_000;
 const SENDS_WHEN_BUSY: u32 = 5_000;
-/// A node with more threads than this may send more, in proportion.
+/// A node with more threads than this may send more, in proportion. It aims for no more, since its packets cost as much.
 const USUAL_THREADS: usize = 4;
 /// As a node goes from the first share of busy time to the second, it comes to spend this part of a round trip. Both ends
 /// wait for half a gap on average, so that at most doubles the trip.
@@ -79,7 +79,7 @@ impl Pacer {
     pub fn adapt(&self, Load { busy, threads, peers, round_trip }: Load) {
         let second = Duration::from_secs(USUAL_THREADS as u64) / threads.max(USUAL_THREADS) as u32;
         let strain = ((busy - STRAINED.0) / (STRAINED.1 - STRAINED.0)).clamp(0.0, 1.0);
-        let enough = (second * peers as u32 / SENDS_WHEN_BUSY).min(MAX_GAP);
+        let enough = (Duration::from_secs(peers as u64) / SENDS_WHEN_BUSY).min(MAX_GAP);
         let gap = round_trip.mul_f32(SPARE_TRIP * strain).min(enough);
         let hold = round_trip.mul_f32(strain).min(MAX_REPLY_HOLD);
         let hold = if hold < LEAST_WAIT { Duration::ZERO } else { hold };
