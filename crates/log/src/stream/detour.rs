@@ -4,6 +4,7 @@
 //! the worker takes its entries from another one on its parent's level for a while. That is above it in the tree, so no cycle
 //! forms, and the voters feed no more workers than before. Proofs and writes still go by way of the parent.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
@@ -42,6 +43,8 @@ pub(super) struct Detour {
     way: Option<Way>,
     /// The head when a source was last left, and how many have been left there. Any source may be slow with a large entry.
     left: (Position, u32),
+    /// The last position that a source has said it has.
+    offered: AtomicU64,
 }
 
 struct Way {
@@ -61,19 +64,22 @@ impl Detour {
         self.way = None;
     }
 
+    /// Notes the `head` of the source. While that is beyond the worker's, the worker is catching up, and no source would be quicker.
+    pub fn note_offer(&self, head: Position) {
+        self.offered.store(head.0, Relaxed);
+    }
+
     fn left_at(&self, head: Position) -> u32 {
         if self.left.0 == head { self.left.1 } else { 0 }
     }
 }
 
 impl Shared {
-    /// Waits until `source` proves slow, and gives another worker to ask in place of `parent`. `its_head` is the last
-    /// position that the source has said it has.
+    /// Waits until `source` proves slow, and gives another worker to ask in place of `parent`.
     pub(super) async fn better_source(
         &self,
         detour: &Detour,
         [parent, source]: [&Address; 2],
-        its_head: impl Fn() -> Position,
     ) -> Address {
         let mut asked_about = self.detours.asked_about.subscribe();
         loop {
@@ -82,7 +88,7 @@ impl Shared {
             let doublings = detour.left_at(self.window.head().position).min(MAX_DOUBLINGS);
             let patience = self.endpoint.silence_delay() * (1 << doublings);
             if timeout(patience, self.window.wait_for(wanted)).await.is_err()
-                && its_head() < wanted
+                && detour.offered.load(Relaxed) <= self.window.head().position.0
                 && !self.endpoint.is_receiving_bulk(source)
                 && let Some(other) = self.beside(parent, source)
             {
@@ -93,10 +99,8 @@ impl Shared {
 
     pub(super) fn begin_detour(&self, detour: &mut Detour, parent: Address, source: Address) {
         let (head, ends) = (self.window.head().position, Instant::now() + LIFETIME);
-        *detour = Detour {
-            way: Some(Way { parent, source, ends }),
-            left: (head, detour.left_at(head) + 1),
-        };
+        (detour.way, detour.left) =
+            (Some(Way { parent, source, ends }), (head, detour.left_at(head) + 1));
         self.detours.begun.inc();
     }
 

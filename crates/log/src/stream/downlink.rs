@@ -5,8 +5,7 @@
 //! someone else.
 
 use std::pin::pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, future::join_all};
@@ -144,9 +143,7 @@ impl Shared {
         let request = Fetch { after: self.window.head().stamp(), follows: true };
         let timeout = if source == parent { FETCH_TIMEOUT } else { DETOUR_TIMEOUT };
         let mut replies = pin!(self.endpoint.call_in_parts(source, request, timeout));
-        let its_head = AtomicU64::new(0);
-        let known = || Position(its_head.load(Ordering::Relaxed));
-        let mut better_source = pin!(self.better_source(detour, [parent, source], known));
+        let mut better_source = pin!(self.better_source(detour, [parent, source]));
         let mut of_use = true;
         while of_use {
             let reply = tokio::select! {
@@ -162,7 +159,7 @@ impl Shared {
                     return Next::AskAgain;
                 }
                 Ok(Fetched::Entries { entries, head: theirs, .. }) => {
-                    its_head.store(theirs.0, Ordering::Relaxed);
+                    detour.note_offer(theirs);
                     self.receive(head, entries).await && theirs >= overdue
                 }
                 Ok(Fetched::Start { position, time, state }) => {
