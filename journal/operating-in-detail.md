@@ -78,7 +78,7 @@ After a split has waited a minute, new migrations and staged `COPY`s wait for it
 ## Routing
 
 - A key is forwarded about 5 times with 16 workers before the asker keeps it. If the asker then has to fetch something for it, the key goes to its home again for as many reads. So a key whose rows the asker cannot keep stays mostly at its home.
-- The asker computes the answer itself if the home is silent for four times a usual call, and at least 15 ms. A home that answers other calls meanwhile gets 16 times as long. A home that is far slower than the others loses its keys to the next replicas, a part at a time.
+- The asker computes the answer itself if the home is silent for eight pings or four usual calls, whichever is less, and at least 15 ms. A home that answers other calls meanwhile gets 64 usual calls. A home that is far slower than the others loses its keys to the next replicas, a part at a time.
 - A worker computes a key of up to about 500 rows itself if all are in its memory, and keeps it from its second use. Any other count or ranking that takes several lookups is computed and held by its [owner](owners.md), and a heavy key has two.
   Other workers keep a copy from their second fetch on, while maintaining it costs less than asking again. If an owner is slow or down, the asker computes the key itself.
 
@@ -87,9 +87,9 @@ Forwarded reads, lookups and their replies share one connection for each pair of
 | While the worker | It waits up to |
 |---|---|
 | makes over 16,000 sends a second | 4 ms |
-| is over 25% busy, and its links could make over 5,000 sends a second | A part of its usual round trip, which is half at 90% busy, and at most 16 ms |
+| is over 25% busy, and its links could make over 5,000 sends a second | A part of a ping's round trip, which is half at 90% busy, and at most 16 ms |
 
-Both rates grow in proportion beyond four threads. The replies of a pipeline [also wait for those behind them](packets-to-clients.md).
+The first rate grows in proportion beyond four threads. The replies of a pipeline [also wait for those behind them](packets-to-clients.md).
 
 These are counts for each read of the hard site on 16 workers, a minute from cold, in one run before 0.4.0. [Another entry](a-home-for-each-key.md) compares other policies.
 
