@@ -40,6 +40,8 @@ pub const MAX_PATCHING_FUEL: u64 = 16 * fuel::SLICE;
 /// It goes on so many times as long while the cells are further than this behind the stream, by the log's clock.
 pub const HURRIED_SHARE: u64 = 4;
 pub const HURRYING_LAG_MICROS: i64 = 150_000;
+/// How long the cells wait for the segments to take a batch. Only a bulk write takes longer, and reads of cells go on meanwhile.
+pub const SEGMENTS_WAIT: Duration = Duration::from_millis(100);
 
 /// What testing a changed row against the filter costs, for one shape.
 pub const FILTER_FUEL: u64 = 16;

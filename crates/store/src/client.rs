@@ -107,7 +107,7 @@ impl Shards {
     }
 
     /// The indexes that this worker has in memory.
-    pub fn segments(&self) -> &Segments {
+    pub fn segments(&self) -> &Arc<Segments> {
         &self.0.local.segments
     }
 

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 use weir_net::{Begun, Host, Stage, ThreadGroup, Waits, Work};
 use weir_plan::Target;
 use weir_types::{Account, HashMap, Position, fuel};
@@ -183,7 +184,16 @@ impl Server {
         questions: Vec<Question>,
         allowance: Allowance,
     ) -> Answers {
-        let version = self.version(at).await?;
+        let version = match self.history.at(at) {
+            Ok(version) => version,
+            Err(_) => tokio::select! {
+                biased;
+                Some(answers) = Box::pin(self.answer_without_disk(at, priority, &questions, allowance)) => {
+                    return Ok(answers);
+                }
+                version = self.version(at) => version?,
+            },
+        };
         let mut answers = self.answer_inline((&version, at), priority, &questions, allowance);
         let is_cold = || are_small(priority, &questions) && version.rows.waits_for_disk();
         // That has started the disk on the blocks. A busy thread has other work until they are here, and needs no hop.
@@ -197,13 +207,10 @@ impl Server {
         if !answers.is_empty() {
             return Ok(answers);
         }
-        let is_resident = |(lookup, _): &Question| {
-            lookup.target.key().is_some_and(|key| self.segments.has(lookup.index, key))
-        };
         // An idle thread must not take the segments' locks.
         let sample = &questions[..questions.len().min(SAMPLED_QUESTIONS)];
         let is_idle = priority == Priority::Backfill
-            && 2 * sample.iter().filter(|it| is_resident(it)).count() < sample.len().max(1);
+            && 2 * sample.iter().filter(|it| self.is_resident(it)).count() < sample.len().max(1);
         if is_idle {
             questions.iter().for_each(|(lookup, _)| self.segments.note_miss(lookup));
         }
@@ -224,6 +231,28 @@ impl Server {
             Some(Err(Declined::Applying)) => Err(Declined::Applying),
             _ => Ok(answers),
         }
+    }
+
+    fn is_resident(&self, (lookup, _): &Question) -> bool {
+        lookup.target.key().is_some_and(|key| self.segments.has(lookup.index, key))
+    }
+
+    /// Answers the first few questions at a position that the disk lacks, if all are resident. Segments get there sooner.
+    async fn answer_without_disk(
+        &self,
+        at: Position,
+        priority: Priority,
+        questions: &[Question],
+        allowance: Allowance,
+    ) -> Option<Vec<Result<Page, Declined>>> {
+        (are_small(priority, questions) && questions.iter().all(|it| self.is_resident(it)))
+            .then_some(())?;
+        self.segments.reach(at).await;
+        let pages = self.answer_resident(at, questions).into_iter();
+        let answers = Vec::from_iter(pages.map_while(|page| page.map(Ok)));
+        let bytes = answers.iter().flatten().map(Page::heap_size).sum::<usize>();
+        (!answers.is_empty() && bytes <= allowance.bytes.min(allowance.row_bytes))
+            .then_some(answers)
     }
 
     /// Answers a peer's request, unless that is [withdrawn](Self::withdraw) first.
@@ -298,9 +327,7 @@ impl Server {
     }
 
     pub async fn copy_lists(self: Arc<Self>, request: CopyLists) -> Result<CopiedLists, Declined> {
-        if !self.segments.catch_up(request.not_before) {
-            self.version(request.not_before).await?;
-        }
+        let _ = timeout(PATIENCE, self.segments.reach(request.not_before)).await;
         // The mirror may be what ends an overload here.
         let copy = move |server: &Self| server.segments.copy_lists(&request, &server.memory);
         self.in_turn((&self.threads, Priority::Miss), copy).await?

@@ -243,7 +243,7 @@ impl Replica {
             };
             let last = steps.last().map_or(applied.get(), |step| step.position.0 as i64);
             // Segments come first, and take a few rows at once. Only a large entry keeps both at work.
-            tokio::join!(biased; segments.follow(&self.host, &steps), self.apply(steps.clone()));
+            tokio::join!(biased; segments.follow(&steps), self.apply(steps.clone()));
             applied.set(last);
         }
     }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use weir_log::Step;
 use weir_net::Host;
 use weir_types::{Position, TableId};
@@ -22,7 +22,7 @@ use crate::fill::Filler;
 use crate::flows::{Mode, Run};
 use crate::limits::{
     CHURNED_LANE_COST, CHURNED_LANES, HURRYING_LAG_MICROS, LANE_COST, LEAST_ALLOWANCE,
-    MAX_SIEVED_ROWS, PATCHED_ROWS,
+    MAX_SIEVED_ROWS, PATCHED_ROWS, SEGMENTS_WAIT,
 };
 use crate::operators::{Allowance, Flow};
 use crate::tasks::{Patience, Quantum};
@@ -74,6 +74,7 @@ impl Follower {
                 Ok(mut steps) => {
                     steps.truncate(batch_length(&steps));
                     steps.insert(0, reached);
+                    self.await_segments(steps[steps.len() - 1].position).await;
                     self.apply(steps).await
                 }
                 Err(gap) => {
@@ -84,6 +85,11 @@ impl Follower {
                 }
             };
         }
+    }
+
+    /// Takes the segments to a position before any flow or fill reads there. Each lookup would otherwise go to a replica.
+    async fn await_segments(&self, at: Position) {
+        let _ = timeout(SEGMENTS_WAIT, self.filler.shards.segments().reach(at)).await;
     }
 
     fn publish(&self, step: Arc<Step>) {

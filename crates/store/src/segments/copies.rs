@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use weir_format::Version as Format;
 use weir_net::{Address, Request};
 use weir_types::{IndexId, Position, ShardId};
@@ -283,10 +284,7 @@ impl Shared {
                 ended => return ended,
             };
         }
-        let last = copy.load.stamps.last();
-        if !self.local.segments.catch_up(last) {
-            let _ = replica.history.wait_for(last, 10 * PATIENCE).await;
-        }
+        let _ = timeout(10 * PATIENCE, self.local.segments.reach(copy.load.stamps.last())).await;
         (Ok(()), copy)
     }
 }

@@ -1,5 +1,7 @@
 //! The one writer of segments. Whoever holds its lock sees them all at one position.
 //!
+//! The store's task takes every entry to them, beside the disk. Whoever needs a position sooner takes the entries up to it.
+//!
 //! A segment is true because each list was copied at a known position, not before that from which edits were gathered, and has had
 //! every entry since. Whatever changes rows without an entry's changes saying so drops it: a load, another storage, a split, or a gap.
 
@@ -12,7 +14,6 @@ use std::time::Duration;
 use parking_lot::MutexGuard;
 use weir_cluster::{ClusterState, Command};
 use weir_log::Step;
-use weir_net::Host;
 use weir_plan::ChangedRows;
 use weir_planted::Bug;
 use weir_types::{HashMap, IndexId, Position, ShardId, TableId};
@@ -67,16 +68,36 @@ impl Segments {
         Some(Writing { segments: self, follower: self.follower.try_lock_for(PATIENCE)? })
     }
 
-    /// Applies those of the stream's next `steps` that no reader has.
-    pub(crate) async fn follow(self: &Arc<Self>, host: &Host, steps: &[Arc<Step>]) {
-        let Some(last) = steps.last().filter(|last| last.position > self.applied()) else { return };
-        if let Some(mut writing) = self.try_write() {
+    /// Applies those of the stream's next `steps` that nobody else has. Safe to cancel.
+    pub(crate) async fn follow(self: &Arc<Self>, steps: &[Arc<Step>]) {
+        let is_due = || steps.last().is_some_and(|last| last.position > self.applied());
+        if !is_due() {
+            return;
+        }
+        let turn = self.turn.clone().lock_owned().await;
+        if let Some(mut writing) = is_due().then(|| self.try_write()).flatten() {
             writing.apply_light(steps.iter().cloned());
         }
-        if last.position > self.applied() {
+        if is_due() {
             let (segments, steps) = (self.clone(), steps.to_vec());
-            let apply = move || steps.iter().for_each(|step| segments.write().apply(step));
-            host.blocking(apply).await;
+            let apply = move || {
+                let _turn = turn;
+                steps.iter().for_each(|step| segments.write().apply(step));
+            };
+            self.host.blocking(apply).await;
+        }
+    }
+
+    /// Applies the stream up to `at`, once that has come, however large its entries and however far behind the disk is.
+    /// It gives up at a gap, which the store's task deals with. Safe to cancel.
+    pub async fn reach(self: &Arc<Self>, at: Position) {
+        while let applied = self.applied()
+            && applied < at
+            && let Some(stream) = &self.stream
+            && let Ok(mut steps) = stream.after(applied).await
+        {
+            steps.retain(|step| step.position <= at);
+            self.follow(&steps).await;
         }
     }
 

@@ -143,7 +143,6 @@ impl Copy {
         if outcome.is_ok() {
             let mut lists = builder.finish(pace);
             while load.replay(&mut lists).is_some_and(|edits| edits > LAST_EDITS) {}
-            segments.catch_up(load.stamps.last());
             outcome = segments.write().install(&load, lists).then_some(()).ok_or(Outcome::Failed);
         }
         if let Err(outcome) = outcome {

@@ -83,6 +83,9 @@ pub struct Segments {
     /// By its number, the position since which a segment has been resident, or else the greatest.
     resident_since: boxcar::Vec<AtomicU64>,
     follower: Mutex<Follower>,
+    /// Tasks wait for this, so that none holds a thread while another applies the same entries.
+    turn: Arc<tokio::sync::Mutex<()>>,
+    host: Host,
     /// The indexes that have been read, and are not in the directory.
     asked: Mutex<HashSet<IndexId>>,
     pub(crate) forecast: Arc<Forecast>,
@@ -164,6 +167,8 @@ impl Segments {
             changes: ArcSwap::from_pointee(Changes { latest, earlier: None }),
             resident_since: boxcar::Vec::new(),
             follower: Mutex::new(Follower::new(step.state.clone())),
+            turn: Arc::default(),
+            host: host.clone(),
             asked: Mutex::default(),
             forecast: Arc::default(),
             is_filling: false.into(),

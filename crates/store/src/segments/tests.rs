@@ -8,9 +8,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::FutureExt;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use weir_cluster::{Adjustment, ClusterState, Command, Entry, Replica, WorkerId};
 use weir_log::Step;
+use weir_net::Host;
 use weir_plan::{Heads, Index, Lookup, Range, Reduce, Selection, Target};
 use weir_types::{Change, IndexId, Key, PackedRow, Position, Row, ShardId, Value};
 
@@ -20,11 +22,13 @@ use super::load::Copy;
 use super::pace::Pace;
 use super::rule::{self, Outcome, Role, Stage, Standing, Tally};
 use super::{KeyHash, Segments};
-use crate::MemoryEngine;
 use crate::history::History;
+use crate::large_pages::Allowance;
 use crate::read::Budget;
+use crate::server::Server;
 use crate::testing::ordered::{TABLE, indexes, random_row, state};
 use crate::writer::Writer;
+use crate::{MemoryEngine, Priority};
 
 const SHARDS: u16 = 2;
 
@@ -351,6 +355,28 @@ fn a_list_that_has_not_changed_is_read_further_back_than_the_edits_are_kept() {
     let outcomes = Vec::from_iter((0..300).map(is_lent));
     let count = |outcome| outcomes.iter().filter(|&&it| it == outcome).count();
     assert!(count((true, true)) > 200 && count((false, false)) > 10, "{outcomes:?}");
+}
+
+#[tokio::test]
+async fn a_resident_key_is_answered_before_the_disk_has_its_position() {
+    let mut rig = Rig::new(5);
+    rig.write(300, 0.0);
+    rig.load_all();
+    let (entry, at) = (rig.changes(300, 0.3), rig.position.next());
+    let step = Step { position: at, entry, state: rig.state.clone() };
+    rig.segments.write().apply(&step);
+    let (index, key) = (indexes()[1].id, Key::of([Value::text("x")]));
+    let rows = rig.rows.values().filter(|row| row[1] == Value::text("x")).count();
+    let lookup = Lookup { index, target: Target::Key(key), selection: Arc::default() };
+    let parts = (rig.history.clone(), Arc::new(rig.segments));
+    let server = Arc::new(Server::new(Host::real(), parts, 1, weir_types::Budget::new(0)));
+    let answer = |allowance| {
+        let questions = vec![(lookup.clone(), None)];
+        server.clone().answer(at, Priority::Miss, questions, allowance).now_or_never()
+    };
+    let page = answer(Allowance::UNLIMITED).expect("it does not wait").unwrap().remove(0).unwrap();
+    assert_eq!((page.found.rows.len(), page.resume), (rows, None));
+    assert!(answer(Allowance::NOTHING).is_none(), "a reply that has no room is not sent");
 }
 
 fn plan(all: &[Standing], room: usize) -> rule::Plan {
