@@ -15,7 +15,7 @@ impl Session {
     /// The time, if the next statement is to be a sample. Other hits have no time to read the clock.
     #[inline]
     pub(super) fn start_of_sample(&self) -> Option<Instant> {
-        (self.statement_sampler.is_due() || self.times_hits).then(Instant::now)
+        (self.statement_sampler.is_due() || self.known_threshold.times_hits()).then(Instant::now)
     }
 
     /// Notes a read that was answered at once, or by a fill that was started ahead of its turn.
@@ -32,7 +32,7 @@ impl Session {
         if calls > 0 {
             queries.note((&statement.source, binding), calls, waited, true);
         }
-        if !waited.is_zero() {
+        if began.is_some() || self.known_threshold.may_be_reached(waited, &binding.catalog) {
             self.log_if_slow(&statement.source, waited, None);
         }
     }

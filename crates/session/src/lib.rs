@@ -133,8 +133,7 @@ pub struct Session {
     statement_sampler: Sampler,
     /// How long the statement that is next has waited already, having been started ahead.
     waited: std::time::Duration,
-    /// Whether `log_min_duration_statement` was last found so short that even a hit must be timed.
-    times_hits: bool,
+    known_threshold: slow_log::KnownThreshold,
     batching: write::Batching,
     locks: locks::Locking,
     /// Those of its transaction, or of the autocommit write that it is running.
@@ -194,7 +193,7 @@ impl Session {
             sampler: Sampler::default(),
             statement_sampler: Sampler::default(),
             waited: Default::default(),
-            times_hits: false,
+            known_threshold: Default::default(),
             batching: write::Batching::default(),
             lost_locks: Relations::default(),
             first_deadline: None,

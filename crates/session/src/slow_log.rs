@@ -6,12 +6,34 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use weir_plan::Catalog;
+
 use crate::settings::{LOG_MIN_DURATION, parse_duration};
 use crate::{Outcome, Session, Source};
 
 /// No read that is answered at once takes longer.
 const LONGEST_HIT: Duration = Duration::from_millis(2);
 const MAX_TEXT_BYTES: usize = 8 << 10;
+
+/// The threshold as a session last looked it up, and the version of the catalog then.
+#[derive(Default)]
+pub(crate) struct KnownThreshold {
+    time: Option<Duration>,
+    version: u64,
+}
+
+impl KnownThreshold {
+    /// Whether it is so short that even a hit must be timed.
+    pub fn times_hits(&self) -> bool {
+        self.time.is_some_and(|it| it <= LONGEST_HIT)
+    }
+
+    /// Whether a read that has `waited` may have to be logged. Half of a large cluster's reads wait, and few of them for long.
+    pub fn may_be_reached(&self, waited: Duration, catalog: &Catalog) -> bool {
+        !waited.is_zero()
+            && (catalog.version() > self.version || self.time.is_some_and(|it| waited >= it))
+    }
+}
 
 impl Session {
     /// The session's own threshold, or else that of its role, its database or the cluster.
@@ -33,8 +55,9 @@ impl Session {
         time: Duration,
         outcome: Option<&mut Outcome>,
     ) {
+        let version = self.worker.stream().head().state.catalog.version();
         let threshold = self.log_threshold();
-        self.times_hits = threshold.is_some_and(|it| it <= LONGEST_HIT);
+        self.known_threshold = KnownThreshold { time: threshold, version };
         let Some(threshold) = threshold else { return };
         let (worker, source) = (self.worker.clone(), source.clone());
         let (pid, role, database) = (self.guard.activity.pid(), self.role(), self.path().database);
