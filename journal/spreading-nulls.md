@@ -36,7 +36,10 @@ The site at 10,000 accounts on 12 workers, with 64 shards. The figures are the b
 | Before | 0.95 | 1.89 | 3.25 |
 | After | 0.98 | 1.38 | 1.90 |
 
-What is left is the most voted story, and some ten indexes whose first column has under five common values.
+What is left is popular keys, and at least six indexes whose first column has only a few common values. One has 9,951 of its 10,000 rows in one shard.
+The site's lookups did not rise: 31,175 for 9,000 reads and 1,800 writes, and 32,756 before.
+
+An index on a column that is NULL in 2 of 3 million rows was built by 16 workers in 5.3 and 5.6 s, against 27.5 and 21.7. That build also had the one budget for bulk work, and the two gains were not measured apart.
 
 A table of 200,000 rows, of which 80,000 have no parent, on 32 shards:
 
@@ -51,4 +54,4 @@ So a cold read of the NULL key costs what one with no key does, and needs every 
 
 ## Tests
 
-The store's model runs with most rows NULL, through splits and random faults. The scene `mostly-null` compares seventeen reads with the same reads of a plain copy, and catches each of seven planted bugs. The fuzzer makes most values NULL from seed 1,000,000,000.
+The store's model runs with most rows NULL, through splits and random faults. The scene `mostly-null` compares seventeen reads with the same reads of a plain copy, and catches each of seven planted bugs. Its first version missed three, since the planner scanned no spread index whole, and kept the expression that can fail out of its index. The fuzzer makes most values NULL from seed 1,000,000,000.

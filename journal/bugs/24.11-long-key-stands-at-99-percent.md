@@ -8,7 +8,7 @@
 
 **Cause.** A key's entries are in one shard. They are piled up until the scan ends, and each replica then packs them on one thread. The progress counted only the rows that were scanned.
 
-**Fix.** A row that has been read counts for two thirds, and for the rest once it is packed. The slowest worker's count is shown, so the progress goes on while the long key is written. That key is still packed on one thread.
+**Fix.** A row that has been read counts for two thirds, and for the rest once it is packed. The slowest worker's count is shown, so the progress goes on while the long key is written. NULL is no longer such a key, since new indexes [spread it](../spreading-nulls.md) over all shards. Any other long key is still packed on one thread.
 
 **Test.** `the_progress_of_a_backfill_counts_its_packing`.
 

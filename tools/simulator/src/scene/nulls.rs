@@ -16,27 +16,34 @@ use crate::world::World;
 
 const PLAIN: &str = "(SELECT * FROM notes ORDER BY id LIMIT 1000000) notes";
 
-const SCHEMA: [&str; 4] = [
+const SCHEMA: [&str; 5] = [
     "CREATE TABLE notes (id int PRIMARY KEY, parent int, topic int, score int, mail text UNIQUE)",
     "CREATE INDEX ON notes (parent, topic, score)",
     "INSERT INTO notes SELECT g, CASE WHEN g % 5 = 0 THEN g % 7 END, nullif(g % 9, 0), g % 11 + 1,
         CASE WHEN g % 10 = 0 THEN 'm' || g END FROM generate_series(1, 200) g",
     "CREATE INDEX ON notes (parent, id DESC)",
+    "CREATE INDEX ON notes (parent) WHERE score > 5",
 ];
 
 /// Each view's name, key and query.
-const VIEWS: [(&str, &str, &str); 4] = [
+const VIEWS: [(&str, &str, &str); 5] = [
     ("replies", "parent", "SELECT parent, count(*), sum(score), max(id) FROM notes GROUP BY 1"),
     (
         "topics",
         "parent",
         "SELECT parent, topic, count(*) AS n, min(score) FROM notes GROUP BY 1, 2",
     ),
-    ("kinds", "kind", "SELECT parent % 2 AS kind, id, score FROM notes"),
+    ("kinds", "kind", "SELECT parent % 2 AS kind, sum(score) FROM notes GROUP BY 1"),
+    // Its index has the expression that can fail, and serves the next view too.
+    (
+        "by_share",
+        "half, third",
+        "SELECT parent / 2 AS half, topic / 3 AS third, 60 / score AS share, id FROM notes ORDER BY share, id",
+    ),
     (
         "shares",
-        "half, topic",
-        "SELECT parent / 2 AS half, topic, id, 60 / score AS share FROM notes",
+        "half, third",
+        "SELECT parent / 2 AS half, topic / 3 AS third, 60 / score AS share, count(*) FROM notes GROUP BY 1, 2, 3",
     ),
 ];
 
@@ -54,10 +61,10 @@ const READS: [&str; 17] = [
     "SELECT * FROM replies ORDER BY parent",
     "SELECT * FROM topics WHERE parent IS NULL ORDER BY n DESC, topic LIMIT 4",
     "SELECT * FROM topics ORDER BY parent, topic",
-    "SELECT * FROM kinds WHERE kind IS NULL ORDER BY id LIMIT 12",
-    "SELECT * FROM kinds WHERE kind = 1 ORDER BY id",
-    "SELECT * FROM shares WHERE half IS NULL AND topic = 4 ORDER BY id",
-    "SELECT * FROM shares WHERE half IS NULL AND topic = 5 ORDER BY id",
+    "SELECT * FROM kinds WHERE kind IS NULL",
+    "SELECT * FROM shares WHERE half IS NULL AND third = 1 ORDER BY share",
+    "SELECT count(*), sum(id) FROM notes WHERE score > 5",
+    "SELECT parent, count(*) FROM notes WHERE score > 5 GROUP BY 1 ORDER BY 1",
 ];
 
 /// The rows of a read, or why it has none.
@@ -141,7 +148,7 @@ pub fn mostly_null(world: &mut World) -> Result<String> {
     }
     let state = world.nodes[&Name::Worker(0)].worker().context("it runs")?.stream().head();
     let spread = state.state.spread_indexes.len();
-    ensure!(spread >= 5, "only {spread} indexes spread their NULLs");
+    ensure!(spread >= 6, "only {spread} indexes spread their NULLs");
     compare(world, &[0, 1], "at first")?;
     write(world, 1)?;
     compare(world, &[0, 1], "after writes")?;
