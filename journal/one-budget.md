@@ -45,3 +45,17 @@ There is no limit either on a disk that is nearly full, while a store is being r
 ## Compression
 
 LZ4HC takes 2.5 times as long as LZ4, for [an eighth fewer bytes](cold-reads.md). Beside clients a store now uses LZ4, unless it has over a third of its room. So a site that is loaded with no clients, or one whose disks are tight, stores what it did.
+
+## Measured
+
+Three workers of one thread on three cores, with 100,000 accounts at 9,000 reads a second, and a backfill of the votes. Compilers filled all of those cores' idle time, so this shows the floors alone. Each is one run, and segments did not yet draw on the budget.
+
+| | The backfill took, s | Read p99 in the two windows of 10 s before it; in the worst during it, ms | Failed requests |
+|---|--:|--:|--:|
+| Before | 10.5 | 14 and 14; 11 | 0 |
+| With the budget | 32.8 | 19 and 11; 27 | 0 |
+
+So **on a machine with no idle time a backfill takes three times as long,** and that run shows no gain for reads. Its store is too small for compactions to matter, and it was not overloaded.
+
+With no clients the budget held nothing back: one of twelve real workers never waited for it while the site was loaded. But that worker was still about half idle while the views were created, for which the budget is no cure. Every scan goes at the pace of its slowest worker, and each worker sorts one scan's pages on one thread. Which of those matters more has not been measured.
+Before parcels landed at the bottom, compactions took about three cores of a worker of seven in that phase, which is all the threads that RocksDB has for them.
