@@ -52,8 +52,22 @@ A copy is now also packed while its next 512 MB are read, and a backfill is pack
 A copy is not sorted: its pages come in order, and wait in a file until they are packed. In a profile, reading, sending, spilling and packing took about 0.65 µs for an entry on both sides together. LZ4 was a quarter of that, and the spill under a tenth.
 Sending whole files would take about 1 ns for a byte, or 0.04 µs for an entry. It would need the sender to keep its files for the length of the copy, to send what lies above them apart, and a second way to copy for parts that have no files of their own.
 
+## A store that compactions have cut
+
+The last level could keep a place for each shard, if its files ended with their parts. RocksDB's C API has only the partitioner of a fixed prefix, which would give every level a file for each of some 5,000 parts.
+So one was written in C++, of 45 lines: in the last level, a file of a MiB or more ends with its part. These are one run each, of the store that `INSERT`s filled, on workers of 8 GiB.
+
+| | Files in a last level | MB compacted while filling | MB compacted for a lost worker; core-seconds |
+|---|--:|--:|--:|
+| As it is | 32 | 3,695 | 1,079; 15.9 |
+| With the partitioner | 105 | 3,060 | 580; 8.3 |
+
+Two fifths of that store were in parts too small for a file of their own, so a large store should gain more. **It is not in the product.** It needs a build script and an `unsafe` call, and has not been tried at size, nor with the full tests.
+A small `max_compaction_bytes` might keep the cuts that a load has made, with no C++. It would make none in a table that grew by inserts, and was not tried.
+
 ## What is left
 
+- **A copy to a store that grew by inserts** is rewritten as before, as above.
 - **A backfill's later deliveries** lie over the first and over the stream's rows. There is one every five minutes, or sooner if the disk is short.
 - **Staggering** is only by up to 30 s, and only of the deliveries that the clock brings about. The last one comes when the shared scan ends. The budget paces it, and a pipeline waits for its slowest worker, so workers that are slow in turn would be worse than all at once (argued).
 - **The writer** does not wait for a delivery, [as before](deliveries-beside-the-stream.md). Withheld rows are written 128 KB at a time.
