@@ -1,13 +1,15 @@
-# Under an aggregate of aggregates, each written row scans a join
+# 25.2 Under an aggregate of aggregates, each written row scanned a join
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of batches.
 
 **How it showed.** A write of 100 rows beneath `count(DISTINCT ...)` over a join made the workers scan the join about 100 times, and reads of the view waited for that.
 
-**Cause.** The outer operator looks up each inner group that the write touched. No index leads to those, so each is a scan, and all are asked for before any is charged.
+**Cause.** The outer operator looked up each inner group that the write touched. No index led to those, so each was a scan: first as a light upquery, and then at its owner. All were asked for before any was charged. Looking for a group's next `min` or `max` had no bound at all.
 
-**Fix.** As for [25.1](25.1-ranking-stuck-after-a-burst.md).
+**Fix.** Upqueries begin a few at a time, and [heavy work is paid for](../paying-for-heavy-lookups.md) one piece at a time, until it has cost what the keys above it are worth. Those are then evicted.
 
-**Test.** None.
+**Cost.** As for [25.1](25.1-ranking-stuck-after-a-burst.md). Such a view is computed again after most writes, since that is the cheaper way.
+
+**Test.** `a_write_that_reaches_many_heavy_groups_costs_a_few_computings_of_the_view` in `crates/weir/tests/upkeep/heavy.rs`, and the test in `crates/dataflow/src/funds.rs`.

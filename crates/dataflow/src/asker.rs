@@ -1,11 +1,12 @@
 //! Who wants a key, and so what may be spent on getting it at exactly their position.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
-use weir_plan::{Prefix, unfit};
+use weir_plan::{Prefix, Range, unfit};
 use weir_types::{Error, Result, SqlState};
 
 use crate::cells::Version;
+use crate::funds::{Bill, Funds};
 
 /// Who asks for some keys at a position.
 #[derive(Clone, Copy)]
@@ -15,13 +16,11 @@ pub enum Asker<'a> {
     /// A fill that could begin again at a later position. It is told to, by [`Asker::too_early`], rather than have a heavy key's
     /// changes replayed, or the key computed once more, for its sake alone. An owner asks as one, whoever has asked it.
     Fill,
-    /// A flow, with what the upqueries for all its lookups may still cost. Beyond that they fail with [`unfit`].
-    Flow(&'a AtomicU64),
-    /// The same, for the sake of cells that are cheaper than a heavy key. It does without one that no owner has just there.
-    CheapFlow(&'a AtomicU64),
+    /// A flow, with what its lookups may still cost. Beyond that it does without a heavy key, and others fail with [`unfit`].
+    Flow(&'a Funds),
 }
 
-impl Asker<'_> {
+impl<'a> Asker<'a> {
     /// The error for a [fill](Self::Fill) one of whose keys is a cell only from a later position on.
     pub fn too_early() -> Error {
         Error::new(SqlState::SNAPSHOT_TOO_OLD, "a key of the view is held only at later positions")
@@ -32,15 +31,16 @@ impl Asker<'_> {
         matches!(self, Asker::Fill)
     }
 
-    /// Whether a key may be brought to it by replaying changes.
-    pub(crate) fn may_replay(self) -> bool {
-        matches!(self, Asker::Snapshot | Asker::Flow(_))
+    /// Where to charge the heavy work for `range`, unless that may cost anything.
+    pub(crate) fn bill_for(self, range: &Range) -> Option<Bill<'a>> {
+        let Asker::Flow(Funds { by_range, shared, .. }) = self else { return None };
+        Some(by_range.get(range).unwrap_or(shared).bill())
     }
 
-    /// Counts the `cost` of an upquery. Fails if that leaves nothing.
+    /// Counts the `cost` of a light upquery. Fails if that leaves nothing.
     pub(crate) fn spend(self, cost: u64) -> Result<()> {
-        let (Asker::Flow(left) | Asker::CheapFlow(left)) = self else { return Ok(()) };
-        let before = left.update(Relaxed, Relaxed, |left| left.saturating_sub(cost));
+        let Asker::Flow(funds) = self else { return Ok(()) };
+        let before = funds.light.update(Relaxed, Relaxed, |left| left.saturating_sub(cost));
         if before > cost { Ok(()) } else { Err(unfit()) }
     }
 }
@@ -51,7 +51,7 @@ pub enum Had {
     Cell(Version, u64),
     /// By an upquery, at this cost.
     Upquery(Prefix, u64),
-    /// It is heavy, and its [asker](Asker::CheapFlow) does without.
+    /// It is heavy, and its [asker](Asker::Flow) cannot afford it.
     Forgone,
     /// An expression fails for it.
     Failed,

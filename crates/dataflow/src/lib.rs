@@ -17,6 +17,7 @@
 //! | `upquery` | How a batch of keys is computed at one position, with a round trip for each level | Cells, workers' addresses |
 //! | `cells` | The cache: heads, their versions, open holes, and the position reached | Who fills or patches it |
 //! | `at_hand` | Cells and the store's resident rows, read as one | How a miss is filled |
+//! | `funds`, `asker` | What the lookups of a flow may cost, and who wants a key | How the work is done |
 //! | `admission` | Which keys become cells | How they are computed |
 //! | `flows` | Runs of the operators: for the follower, to replay one key's changes, and for a transaction's own writes | Who answers their lookups |
 //! | `owners` | Which worker holds a key, and the requests for it | How a key is computed |
@@ -33,6 +34,7 @@ mod far;
 mod fill;
 mod flows;
 mod follow;
+mod funds;
 mod keys;
 #[cfg(test)]
 mod layers;

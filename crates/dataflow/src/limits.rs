@@ -119,6 +119,10 @@ pub const LIST_PAGE_ROWS: usize = 4096;
 pub const LOOKUP_BATCH: usize = 512;
 pub const LOOKUP_ATTEMPTS: u32 = 10;
 pub const LOOKUP_PAUSE: Duration = Duration::from_millis(50);
+/// Upqueries that each read one list begin with as many at once as the least allowance covers. Each upquery that proves light makes room for so many more.
+pub const TRIED_LISTS: usize =
+    (LOOKUP_ALLOWANCE_FACTOR * LEAST_ALLOWANCE / MAX_LIGHT_COST) as usize;
+pub const LOOKUP_BATCH_GROWTH: usize = 15;
 /// A flow for one key or one write has a client waiting, and little to lose.
 pub const PRIVATE_LOOKUP_ATTEMPTS: u32 = 3;
 /// A ranking of counts takes differences while its reserve spans at least so much, and those save lookups of about this cost each.

@@ -49,8 +49,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 pub use weir_dataflow::Dependency;
+use weir_dataflow::{Asker, Cache, Dataflow, ENTRY_BYTES, Weigh};
 pub use weir_dataflow::{BlockingPool, Movable, Preparation};
-use weir_dataflow::{Cache, Dataflow, ENTRY_BYTES, Weigh};
 use weir_log::{Step, Stream};
 use weir_net::Host;
 use weir_plan::{Prefix, Range};
@@ -171,7 +171,7 @@ impl Views {
     pub async fn fetch_cells(&self, step: &Arc<Step>, ranges: &[Range]) -> Result<Vec<Prefix>> {
         // A cell that was ahead of the cache would replace one that can be read.
         if step.position > self.0.cells.now().0 {
-            return self.0.filler.read_through(step, ranges).await;
+            return self.0.filler.read_through(step, ranges, Asker::Snapshot).await;
         }
         let versions = self.0.filler.fetch(step, ranges).await?;
         Ok(versions.into_iter().map(|version| version.prefix).collect())

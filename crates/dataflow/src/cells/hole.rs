@@ -7,6 +7,7 @@
 //! hole has all changes. A slow computation opens its hole first, so it may take any time.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use weir_plan::Prefix;
 use weir_planted::Bug;
@@ -28,7 +29,7 @@ pub struct Hole {
     pub(crate) id: CellId,
     pub(crate) wanted: usize,
     pub(crate) backlog: Arc<Backlog>,
-    awaited: Option<Arc<()>>,
+    awaited: Option<Arc<AtomicU64>>,
 }
 
 impl Hole {
@@ -62,7 +63,18 @@ impl Hole {
 
     /// Keeps its operator from being evicted for what it costs while a slow computation has saved nothing yet.
     pub(crate) fn awaited(mut self) -> Hole {
-        self.awaited = self.interest.followed.operator.as_ref().map(|it| it.awaited.clone());
+        if let Some(operator) = &self.interest.followed.operator {
+            if !operator.is_awaited() {
+                operator.awaited.store(0, Relaxed);
+            }
+            self.awaited = Some(operator.awaited.clone());
+        }
+        self
+    }
+
+    /// Lets its operator spend as much on the changes to an [awaited](Self::awaited) key as computing that is known to `cost`.
+    pub(crate) fn worth(self, cost: u64) -> Hole {
+        self.awaited.as_ref().map(|most| most.fetch_max(cost, Relaxed));
         self
     }
 

@@ -152,8 +152,8 @@ pub struct Operator {
     pub recent_cost: AtomicU64,
     /// Bounds the new cells that wait for lookups in order to catch up.
     pub bridges: Arc<Semaphore>,
-    /// Each hole that is open for a slow computation has a clone.
-    pub awaited: Arc<()>,
+    /// Each hole that is open for a slow computation has a clone. It holds the highest known cost of those.
+    pub awaited: Arc<AtomicU64>,
 }
 
 /// The primary indexes of all that a table's rows come from. `TRUNCATE` and a bulk load replace one, and change
@@ -178,6 +178,11 @@ impl Operator {
     /// Whether one of its keys is being computed slowly, and so has had no time to save anything.
     pub fn is_awaited(&self) -> bool {
         Arc::strong_count(&self.awaited) > 1
+    }
+
+    /// What computing the dearest of those keys is known to cost.
+    pub fn awaited_cost(&self) -> u64 {
+        if self.is_awaited() { self.awaited.load(Relaxed) } else { 0 }
     }
 
     /// Waits until its cells have reached `position`, or it has been evicted.

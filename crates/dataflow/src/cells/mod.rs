@@ -27,7 +27,7 @@ use weir_log::Step;
 use weir_plan::{Prefix, Range};
 use weir_types::{Budget, Position, fuel};
 
-pub use self::backlog::{Backlog, Fetch};
+pub use self::backlog::Fetch;
 pub use self::cell::{Cell, CellId, Interest};
 use self::flat::FlatRankings;
 pub use self::head::Version;

@@ -11,7 +11,7 @@ use weir_log::Step;
 use weir_plan::{Prefix, Range, unfit};
 use weir_planted::Bug;
 use weir_store::{Priority, is_in_one_shard};
-use weir_types::{Key, Position, Result, TableId, Value};
+use weir_types::{Position, Result};
 
 use super::Filler;
 use super::source::{Source, in_two_kinds};
@@ -77,13 +77,14 @@ impl Filler {
         self: &Arc<Self>,
         step: &Arc<Step>,
         ranges: &[Range],
+        asker: Asker<'_>,
     ) -> Result<Vec<Prefix>> {
         in_two_kinds(
             step,
             ranges,
             async |ranges| self.read_store(step, step.position, ranges).await,
             async |ranges| {
-                self.recall_or_compute(step, ranges, Asker::Snapshot)
+                self.recall_or_compute(step, ranges, asker)
                     .await?
                     .into_iter()
                     .map(Outcome::into_result)
@@ -114,10 +115,8 @@ impl Filler {
         let missing = ranges.iter().zip(&recalled).filter(|(_, version)| version.is_none());
         let missing = Vec::from_iter(missing.map(|(range, _)| (range.clone(), range.rows / 2 + 1)));
         let mut computed = self.compute_for(step, &missing, asker).await?.into_iter();
-        Ok(recalled
-            .into_iter()
-            .filter_map(|it| it.map(|it| Had::Cell(it, 0)).or_else(|| computed.next()))
-            .collect())
+        let had = |it: Option<(Version, u64)>| it.map(|(version, cost)| Had::Cell(version, cost));
+        Ok(recalled.into_iter().filter_map(|it| had(it).or_else(|| computed.next())).collect())
     }
 
     /// Likewise for ranges that no cell here will do for, and that are to become cells. Each is with the fewest rows for which an
@@ -143,8 +142,12 @@ impl Filler {
         self.metrics.keys_computed.inc_by(ranges.len() as u64);
         let source = Source::light(self, step).asked_by(asker);
         let upquerier = &source.upquerier();
-        let place = |(range, least_rows): &(Range, usize)| {
-            self.owners.place(range, *least_rows, step, upquerier)
+        let place = |(range, least_rows): &(Range, usize)| match asker
+            .bill_for(range)
+            .is_some_and(|bill| bill.is_exhausted())
+        {
+            true => Place::Heavy,
+            false => self.owners.place(range, *least_rows, step, upquerier),
         };
         let placed = Vec::from_iter(ranges.iter().map(|it| (place(it), it.0.clone())));
         let outcomes = by_kind(
@@ -167,11 +170,18 @@ impl Filler {
             match outcome {
                 // What has been computed is worth having, whatever it cost.
                 Outcome::Done { cost, .. } => _ = asker.spend(*cost),
-                Outcome::Heavy => heavy.push(nth),
+                Outcome::Heavy => {
+                    let (place, range) = &placed[nth];
+                    // It has been tried as a light key.
+                    if *place != Place::Heavy {
+                        _ = asker.spend(self.tuning.max_light_cost());
+                        asker.bill_for(range).inspect(|it| it.charge(self.tuning.max_light_cost()));
+                    }
+                    heavy.push(nth);
+                }
                 Outcome::Failed => {}
             }
         }
-        heavy.iter().try_for_each(|_| asker.spend(self.tuning.max_light_cost()))?;
         let mut lease = source.memory.budget().lease();
         lease.grow(HEAVY_KEY_BYTES * heavy.len().min(HEAVY_KEYS_AT_ONCE))?;
         let fetch = |nth: usize| {
@@ -201,18 +211,7 @@ impl Filler {
         self.owners.exact.fetch(home, step, ranges, &source.upquerier()).await
     }
 
-    /// The value of a `min` or a `max` for some groups.
-    pub(crate) async fn extremes(
-        self: &Arc<Self>,
-        step: &Arc<Step>,
-        table: TableId,
-        nth: usize,
-        keys: &[Key],
-    ) -> Result<Vec<Outcome<Value>>> {
-        Source::light(self, step).upquerier().extremes(table, nth, keys, None).await
-    }
-
-    /// The first rows of some ranges of materializations. Those that cells had are given with no cost.
+    /// The first rows of some ranges of materializations. Those that cells had cost only their replays.
     pub(crate) async fn recall_or_compute(
         self: &Arc<Self>,
         step: &Arc<Step>,
@@ -234,7 +233,7 @@ impl Filler {
         at: Position,
         ranges: &[Range],
         asker: Asker<'_>,
-    ) -> Vec<Option<Version>> {
+    ) -> Vec<Option<(Version, u64)>> {
         let is_kept = |range: &Range| {
             CellId::of(range).is_some_and(|id| self.cells.cache.section(&id).peek(&id).is_some())
         };
@@ -245,13 +244,14 @@ impl Filler {
     }
 
     /// The first rows of `range` `at` a position, from a cell that does not have them at hand. Its operator may be
-    /// behind, the rows may be in its reserve, or it may have changed since. No fill replays its changes.
+    /// behind, the rows may be in its reserve, or it may have changed since. No fill replays its changes. Gives
+    /// what a flow is to pay for that too.
     async fn recall(
         self: &Arc<Self>,
         range: &Range,
         at: Position,
         asker: Asker<'_>,
-    ) -> Option<Version> {
+    ) -> Option<(Version, u64)> {
         let id = CellId::of(range)?;
         let (operator, cost) = {
             let section = self.cells.cache.section(&id);
@@ -271,15 +271,17 @@ impl Filler {
             let mut cell = section.get_mut(&id)?;
             cell.head.widen(range.rows);
             if let Some(version) = cell.read(at, range.rows) {
-                return Some(version);
+                return Some((version, 0));
             }
         }
-        (self.tuning.is_dear(cost) && asker.may_replay()).then_some(())?;
+        (self.tuning.is_dear(cost) && !asker.can_move()).then_some(())?;
         let (latest, prefix, _) = self.cells.latest(range)?;
-        let replayer = Replayer::new(self);
+        let bill = asker.bill_for(range);
+        let replayer = Replayer::new(self).billed_to(bill.as_ref());
         let prefix = Box::pin(replayer.replay_to((range, prefix), (latest, at), cost)).await?;
         let is_long = prefix.is_complete || prefix.rows.len() > range.rows / 2;
-        is_long.then_some(Version { prefix, since: at, dependency: None })
+        let version = Version { prefix, since: at, dependency: None };
+        is_long.then_some((version, bill.map_or(0, |bill| bill.total())))
     }
 
     /// How long to wait for an operator that is behind, rather than do its work again for a key that has had this `cost`.

@@ -14,13 +14,17 @@ use smallvec::SmallVec;
 use tokio::time::Instant;
 use weir_log::Step;
 use weir_plan::{Prefix, Range, RowOrder};
-use weir_types::{Key, Lease, Packer, Result, Row, SqlState};
+use weir_types::{Lease, Packer, Result, Row, SqlState};
 
 use super::Filler;
 use super::source::Source;
 use crate::asker::Asker;
 use crate::flows::{Answer, Flows, Kind, LookupLimits, Lookups};
-use crate::limits::{KEPT_LIST_ROWS, LIST_PAGE_ROWS, LOOKUP_BATCH, LOOKUP_COST, LOOKUP_PAUSE};
+use crate::funds::{Funds, HeavyWork};
+use crate::limits::{
+    KEPT_LIST_ROWS, LIST_PAGE_ROWS, LOOKUP_BATCH, LOOKUP_BATCH_GROWTH, LOOKUP_COST, LOOKUP_PAUSE,
+    TRIED_LISTS, TRIED_UPQUERIES,
+};
 use crate::operators::{Fact, Question};
 use crate::upquery::Outcome;
 
@@ -51,22 +55,27 @@ async fn answer_questions(
     step: Arc<Step>,
     kind: Kind,
     questions: Vec<Question>,
-    LookupLimits { attempts: max_attempts, allowance, budget }: LookupLimits,
+    LookupLimits { attempts: max_attempts, funds, budget }: LookupLimits,
 ) -> Vec<Answer> {
     let lease = Mutex::new(budget.lease());
-    let asker = match kind {
-        Kind::CheapRows(_) => Asker::CheapFlow(&allowance),
-        _ => Asker::Flow(&allowance),
-    };
-    let round = Round { filler: &filler, step: &step, kind, asker, lease: &lease };
+    let round = Round { filler: &filler, step: &step, kind, funds: &funds, lease: &lease };
     let (mut answers, mut attempts) = (Vec::with_capacity(questions.len()), 1);
+    let mut at_once = round.first_batch(&questions);
     while answers.len() < questions.len() {
-        let batch = &questions[answers.len()..questions.len().min(answers.len() + LOOKUP_BATCH)];
+        let batch = &questions[answers.len()..questions.len().min(answers.len() + at_once)];
         if !answers.is_empty() {
             tokio::task::yield_now().await;
         }
         match timed(&filler.flows, pin!(round.facts(batch))).await {
-            Ok(facts) => answers.extend(facts),
+            Ok(facts) => {
+                let is_light = |(fact, cost): &(Fact, Option<u64>)| {
+                    let is_known = !matches!(fact, Fact::Unknown | Fact::TooDear);
+                    is_known && cost.is_none_or(|it| it <= filler.tuning.max_light_cost())
+                };
+                let light = facts.iter().filter(|it| is_light(it)).count();
+                at_once = LOOKUP_BATCH.min(at_once + LOOKUP_BATCH_GROWTH * light);
+                answers.extend(facts);
+            }
             Err(error) if attempts < max_attempts && is_passing(error.code) => {
                 attempts += 1;
                 tokio::time::sleep(LOOKUP_PAUSE * (attempts - 1)).await;
@@ -88,29 +97,35 @@ async fn timed<T>(flows: &Flows, mut lookup: Pin<&mut impl Future<Output = T>>) 
 }
 
 /// The lookups of one kind that a flow makes at one step.
+#[derive(Clone, Copy)]
 struct Round<'a> {
     filler: &'a Arc<Filler>,
     step: &'a Arc<Step>,
     kind: Kind,
-    asker: Asker<'a>,
+    funds: &'a Funds,
     /// For the lists that have been read.
     lease: &'a Mutex<Lease>,
 }
 
 impl Round<'_> {
+    /// How many `questions` to ask at once, before any is answered. An upquery may prove heavy only after a scan, so those begin
+    /// with few.
+    fn first_batch(&self, questions: &[Question]) -> usize {
+        let (
+            Kind::Rows(_) | Kind::Lists(..),
+            [Question::Row(range) | Question::List(range, ..), _, ..],
+        ) = (self.kind, questions)
+        else {
+            return LOOKUP_BATCH;
+        };
+        let is_one_list = self.step.state.catalog.index(range.index).is_some()
+            && Source::light(self.filler, self.step).upquerier().usual_cost(range) == 0;
+        if is_one_list { TRIED_LISTS } else { TRIED_UPQUERIES as usize }
+    }
+
     async fn facts(&self, questions: &[Question]) -> Result<Vec<(Fact, Option<u64>)>> {
-        let Round { filler, step, kind, asker, .. } = *self;
-        let (mut ranges, mut keys) = (Vec::new(), Vec::<Key>::new());
-        for question in questions {
-            match question {
-                Question::Row(range) | Question::List(range, ..) | Question::Ahead(range) => {
-                    ranges.push(range.clone())
-                }
-                Question::Extreme(_, _, key, _) | Question::Referrers(_, _, key, ..) => {
-                    keys.push(key.clone())
-                }
-            }
-        }
+        let (Round { filler, step, kind, .. }, asker) = (*self, Asker::Flow(self.funds));
+        let ranges = ranges_of(questions);
         let catalog = &step.state.catalog;
         let is_dropped = matches!(kind, Kind::Extremes(table, ..) | Kind::Referrers(table, ..) if catalog.table(table).is_none());
         let is_failing = filler.tuning.churns(step.position, questions.len() as u64, 16);
@@ -122,50 +137,34 @@ impl Round<'_> {
         }
         let known = |outcome| match outcome {
             Outcome::Done { value, cost } => (value, Some(cost)),
-            Outcome::Heavy if matches!(kind, Kind::CheapRows(_)) => (Fact::TooDear, None),
             Outcome::Heavy | Outcome::Failed => (Fact::Unknown, None),
         };
         Ok(match kind {
-            Kind::Extremes(table, nth, _) => {
-                let values = filler.extremes(step, table, nth, &keys).await?.into_iter();
-                values.map(|outcome| known(outcome.map(Fact::Extreme))).collect()
+            Kind::Extremes(..) => {
+                self.scan(questions, None).await?.into_iter().map(known).collect()
             }
-            Kind::Referrers(table, nth, _, most) => {
-                let primary =
-                    catalog.primary_key(catalog.table(table).expect("it is there")).columns.len();
-                let fact = |rows: Vec<Row>| keys_of(&rows, primary);
-                let (source, cost) =
-                    (Source::light(filler, step), (most as u64).saturating_mul(LOOKUP_COST));
-                let found = source.upquerier().referrers(table, nth, &keys, Some(cost)).await?;
-                found.into_iter().map(|rows| known(rows.map(fact))).collect()
+            // No index may lead to a span, which then costs a scan however few rows it has.
+            Kind::Referrers(.., most) | Kind::Spans(.., most) => {
+                let max_cost = Some((most as u64).saturating_mul(LOOKUP_COST));
+                self.scan(questions, max_cost).await?.into_iter().map(known).collect()
             }
             Kind::Rows(_) | Kind::CheapRows(_) => {
-                let rows = filler.recall_or_compute(step, &ranges, asker).await?.into_iter();
-                rows.map(|it| known(it.map(|prefix| Fact::Rows([prefix.rows].into())))).collect()
+                let fact = |(outcome, range): (Outcome<Prefix>, _)| match outcome {
+                    Outcome::Heavy if self.funds.by_range.contains_key(range) => {
+                        (Fact::TooDear, None)
+                    }
+                    outcome => known(outcome.map(|prefix| Fact::Rows([prefix.rows].into()))),
+                };
+                let rows = filler.recall_or_compute(step, &ranges, asker).await?;
+                rows.into_iter().zip(&ranges).map(fact).collect()
             }
             Kind::Stretches => {
-                let prefixes = filler.read_through(step, &ranges).await?;
+                let prefixes = filler.read_through(step, &ranges, Asker::Snapshot).await?;
                 ranges
                     .iter()
                     .zip(prefixes)
                     .for_each(|(it, rows)| filler.flows.upcoming.keep(it, step, &rows));
                 vec![(Fact::Unknown, None); ranges.len()]
-            }
-            // No index may lead to a span, which then costs a scan however few rows it has.
-            Kind::Spans(.., most) => {
-                let (source, limit) =
-                    (Source::light(filler, step), (most as u64).saturating_mul(LOOKUP_COST));
-                let heads = source.upquerier().heads(&ranges, Some(limit)).await?;
-                let mut facts = Vec::new();
-                for (head, question) in heads.into_iter().zip(questions) {
-                    facts.push(match head {
-                        Outcome::Done { value, cost } => {
-                            (self.rest_of(question, value).await?, Some(cost))
-                        }
-                        Outcome::Heavy | Outcome::Failed => (Fact::Unknown, None),
-                    });
-                }
-                facts
             }
             Kind::OnDisk(_) | Kind::Lists(..) => {
                 let heads =
@@ -177,9 +176,77 @@ impl Round<'_> {
         })
     }
 
+    /// Answers `questions` that no cell could, unless one costs more than `max_cost`. Those that prove heavy take turns.
+    async fn scan(
+        &self,
+        questions: &[Question],
+        max_cost: Option<u64>,
+    ) -> Result<Vec<Outcome<Fact>>> {
+        let light_cost = self.filler.tuning.max_light_cost();
+        let tried_cost = max_cost.map_or(light_cost, |it| it.min(light_cost));
+        let mut outcomes = self.upquery(questions, Some(tried_cost)).await?;
+        let cost_of = |outcomes: &Result<Vec<Outcome<Fact>>>| match outcomes.as_deref() {
+            Ok([Outcome::Done { cost, .. }]) => Some(*cost),
+            _ => None,
+        };
+        for (outcome, question) in outcomes.iter_mut().zip(questions) {
+            if matches!(outcome, Outcome::Heavy) && max_cost != Some(tried_cost) {
+                let (bill, alone) = (self.funds.shared.bill(), std::slice::from_ref(question));
+                let work = Box::pin(self.upquery(alone, max_cost));
+                let Some(done) = bill.in_turn((HeavyWork::Scan, 0), work, cost_of).await else {
+                    break;
+                };
+                *outcome = done?.remove(0);
+            }
+        }
+        Ok(outcomes)
+    }
+
+    /// The same, all at once.
+    async fn upquery(
+        &self,
+        questions: &[Question],
+        max_cost: Option<u64>,
+    ) -> Result<Vec<Outcome<Fact>>> {
+        let source = Source::light(self.filler, self.step).asked_by(Asker::Flow(self.funds));
+        let (upquerier, catalog) = (source.upquerier(), &self.step.state.catalog);
+        let keys = Vec::from_iter(questions.iter().filter_map(|question| match question {
+            Question::Extreme(_, _, key, _) | Question::Referrers(_, _, key, ..) => {
+                Some(key.clone())
+            }
+            Question::Row(_) | Question::List(..) | Question::Ahead(_) => None,
+        }));
+        Ok(match self.kind {
+            Kind::Extremes(table, nth, _) => {
+                let values = upquerier.extremes(table, nth, &keys, max_cost).await?;
+                values.into_iter().map(|outcome| outcome.map(Fact::Extreme)).collect()
+            }
+            Kind::Referrers(table, nth, ..) => {
+                let primary =
+                    catalog.primary_key(catalog.table(table).expect("it is there")).columns.len();
+                let found = upquerier.referrers(table, nth, &keys, max_cost).await?;
+                found.into_iter().map(|it| it.map(|rows| keys_of(&rows, primary))).collect()
+            }
+            _ => {
+                let heads = upquerier.heads(&ranges_of(questions), max_cost).await?;
+                let mut facts = Vec::new();
+                for (head, question) in heads.into_iter().zip(questions) {
+                    facts.push(match head {
+                        Outcome::Done { value, cost } => {
+                            Outcome::Done { value: self.rest_of(question, value).await?, cost }
+                        }
+                        Outcome::Heavy => Outcome::Heavy,
+                        Outcome::Failed => Outcome::Failed,
+                    });
+                }
+                facts
+            }
+        })
+    }
+
     /// The answer to a `question` whose first rows are `prefix`.
     async fn rest_of(&self, question: &Question, mut prefix: Prefix) -> Result<Fact> {
-        let Round { filler, step, lease, .. } = *self;
+        let (Round { filler, step, lease, .. }, asker) = (*self, Asker::Flow(self.funds));
         let has_room = |prefix: &Prefix| lease.lock().grow(prefix.rows.heap_size()).is_ok();
         if !has_room(&prefix) {
             return Ok(Fact::Unknown);
@@ -189,7 +256,7 @@ impl Round<'_> {
         };
         if range.bounds.is_none() {
             let longer = [Range { rows: KEPT_LIST_ROWS, ..range.clone() }];
-            prefix = Box::pin(filler.fetch(step, &longer)).await?.remove(0).prefix;
+            prefix = Box::pin(filler.fetch_for(step, &longer, asker)).await?.remove(0).prefix;
         }
         let catalog = &step.state.catalog;
         let order = RowOrder::of(catalog.index(range.index).expect("it has been read"), catalog);
@@ -207,9 +274,20 @@ impl Round<'_> {
                 return Ok(Fact::Unknown);
             }
             let rest = [Range { rows: LIST_PAGE_ROWS, ..range.after(&last) }];
-            prefix = Box::pin(filler.read_through(step, &rest)).await?.remove(0);
+            prefix = Box::pin(filler.read_through(step, &rest, asker)).await?.remove(0);
         }
     }
+}
+
+/// The ranges of those `questions` that have one.
+fn ranges_of(questions: &[Question]) -> Vec<Range> {
+    let range = |question: &Question| match question {
+        Question::Row(range) | Question::List(range, ..) | Question::Ahead(range) => {
+            Some(range.clone())
+        }
+        Question::Extreme(..) | Question::Referrers(..) => None,
+    };
+    questions.iter().filter_map(range).collect()
 }
 
 /// So many of the first `columns` of each of some `rows`.

@@ -28,7 +28,7 @@ pub struct Source<'a> {
     /// The materialization, if it is for a heavy key of one. That gives way to other reads.
     pub heavy: Option<TableId>,
     /// Who wants the keys beneath.
-    asker: Asker<'static>,
+    asker: Asker<'a>,
     /// Its turn, if it is for a portion of another upquery.
     pub turn: Mutex<Option<Turn>>,
     pub memory: Account,
@@ -41,9 +41,9 @@ impl<'a> Source<'a> {
         Source { filler, step, heavy: None, asker, turn, memory }
     }
 
-    /// The same, but it fails with [`Asker::too_early`] if that is how `asker` would.
-    pub fn asked_by(self, asker: Asker) -> Self {
-        Source { asker: if asker.can_move() { Asker::Fill } else { Asker::Snapshot }, ..self }
+    /// The same, but it gets the keys beneath as `asker` would, and at its cost.
+    pub fn asked_by(self, asker: Asker<'a>) -> Self {
+        Source { asker, ..self }
     }
 
     pub fn heavy(filler: &'a Arc<Filler>, step: &'a Arc<Step>, table: TableId) -> Self {

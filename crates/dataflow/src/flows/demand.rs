@@ -89,6 +89,11 @@ impl Kept for Demand<'_> {
         live.and_then(|it| Some(it.operators.get(&table)?.worth.load(Relaxed))).unwrap_or(0)
     }
 
+    fn awaited_cost(&self, table: TableId) -> u64 {
+        let live = self.mode.is_shared().then(|| self.cells.live.read());
+        live.and_then(|it| Some(it.operators.get(&table)?.awaited_cost())).unwrap_or(0)
+    }
+
     fn upkeep_left(&self, shape: &Shape, key: &Key) -> Option<u64> {
         self.mode.is_shared().then(|| self.cells.upkeep_left(&CellId::in_shape(shape, key)))?
     }

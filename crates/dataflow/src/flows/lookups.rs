@@ -1,7 +1,6 @@
 //! The lookups that a flow asks for, when a row is not at hand.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use futures::future::BoxFuture;
 use weir_log::Step;
@@ -9,6 +8,7 @@ use weir_plan::{Prefix, Range};
 use weir_types::{Budget, Position, TableId};
 
 use super::Flows;
+use crate::funds::Funds;
 use crate::operators::{Fact, Question};
 
 /// A question, its answer, and what computing that has cost if it is a materialization's row or span.
@@ -18,7 +18,7 @@ pub type Answer = (Question, Fact, Option<u64>);
 #[derive(Clone)]
 pub struct LookupLimits {
     pub attempts: u32,
-    pub allowance: Arc<AtomicU64>,
+    pub funds: Funds,
     /// For the lists that have been read, until the flow has them.
     pub budget: Budget,
 }

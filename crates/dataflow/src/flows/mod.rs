@@ -8,6 +8,7 @@ mod amend;
 mod asking;
 mod demand;
 mod lookups;
+mod payers;
 mod replay;
 mod run;
 mod upcoming;

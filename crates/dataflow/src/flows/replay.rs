@@ -8,6 +8,7 @@
 //! the key has not changed. See `journal/workers-apart.md`.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use futures::future::join_all;
 use weir_log::Step;
@@ -20,6 +21,7 @@ use super::demand::Mode;
 use super::lookups::Lookups;
 use super::run::Run;
 use crate::cells::{Basis, Hole, Interest};
+use crate::funds::{Bill, HeavyBudget};
 use crate::keys::{Delta, Part, Patch, Shape, Span};
 use crate::limits::{BRIDGE_ALLOWANCE, LEAST_ALLOWANCE, PRIVATE_FLOWS_AT_ONCE};
 use crate::operators::{Allowance, Flow, patches_of};
@@ -45,12 +47,25 @@ impl Effort {
 /// Replays past changes, with lookups by an `L`.
 pub struct Replayer<'a, L> {
     source: &'a Arc<L>,
-    flows: &'a Flows,
+    pub flows: &'a Flows,
+    /// Present if it works for a flow.
+    bill: Option<&'a Bill<'a>>,
 }
 
 impl<'a, L: Lookups> Replayer<'a, L> {
     pub fn new(source: &'a Arc<L>) -> Self {
-        Replayer { source, flows: source.flows() }
+        Replayer { source, flows: source.flows(), bill: None }
+    }
+
+    /// The same, but with a `bill` it charges that as it goes, and gives up when its budget is spent. Its own lookups then cause
+    /// no heavy work, so no replay for a flow leads to another.
+    pub fn billed_to(self, bill: Option<&'a Bill<'a>>) -> Self {
+        Replayer { bill, ..self }
+    }
+
+    /// Whether it works for a flow that can pay for nothing more.
+    pub fn is_spent(&self) -> bool {
+        self.bill.is_some_and(|bill| bill.left() == 0)
     }
 
     /// Gives a `hole` the changes after `position` that it lacks, if that can be done with this `effort`.
@@ -74,7 +89,7 @@ impl<'a, L: Lookups> Replayer<'a, L> {
         let span = (position, start);
         let patches = self.changes_of(&followed.shape, &hole.id.key, span, effort).await;
         let bridged = patches.and_then(|it| backlog.changes.lock().bridge_from(position, it));
-        if bridged.is_none() && effort.may_flow {
+        if bridged.is_none() && effort.may_flow && self.bill.is_none() {
             *failure = Some((position, effort.cost));
         }
         bridged
@@ -88,6 +103,8 @@ impl<'a, L: Lookups> Replayer<'a, L> {
         (from, to): (Position, Position),
         effort: Effort,
     ) -> Option<Vec<Patch>> {
+        let cost = self.bill.map_or(effort.cost, |bill| effort.cost.min(bill.left()));
+        let effort = Effort { cost, ..effort };
         (to.0 - from.0 <= effort.cost).then_some(())?;
         let steps = self.flows.steps(from, to)?;
         let [first, last] = [steps.first()?, steps.last()?].map(|step| &step.state);
@@ -106,12 +123,14 @@ impl<'a, L: Lookups> Replayer<'a, L> {
             if !effort.may_flow {
                 return are_quiet(shape.table, &parts).then(Vec::new);
             }
-            let mut found = self.flow_privately((shape, key), &parts, effort.cost).await;
+            let budget = HeavyBudget::of(effort.cost);
+            let bill = budget.bill();
+            let mut found = self.flow_privately((shape, key), &parts, &bill).await;
             // The store may have kept only the first position.
             let is_known =
                 |all: &Vec<Patch>| all.iter().all(|it| !matches!(it.delta, Delta::Unknown));
             if is_sparse && !found.as_ref().is_some_and(is_known) {
-                found = self.flow_privately((shape, key), &[&steps[..]], effort.cost).await;
+                found = self.flow_privately((shape, key), &[&steps[..]], &bill).await;
             }
             patches = found?;
         } else {
@@ -149,18 +168,22 @@ impl<'a, L: Lookups> Replayer<'a, L> {
         )
     }
 
-    /// The patches for the keys with the digest of one, from a flow for each of some `parts` of the stream.
+    /// The patches for the keys with the digest of one, from a flow for each of some `parts` of the stream. The flows and their
+    /// lookups are charged to `bill` as they go, and are given up when that or the replayer's own has nothing left.
     async fn flow_privately(
         &self,
         (shape, key): (&Arc<Shape>, &Key),
         parts: &[&[Arc<Step>]],
-        allowance: u64,
+        bill: &Bill<'_>,
     ) -> Option<Vec<Patch>> {
+        let allowance = bill.left();
         let Some([first, ..]) = parts.first() else { return Some(Vec::new()) };
         let graph = self.flows.cells.live.read().private_graph(shape, &first.state.catalog);
         let least_cost = parts.iter().map(|steps| graph.least_cost(&steps[1..])).sum::<u64>();
         (least_cost <= allowance).then_some(())?;
         let mode = Mode::new(Some(key.digest()));
+        let heavy = HeavyBudget::of(if self.bill.is_some() { 0 } else { allowance });
+        let light = Arc::new(AtomicU64::new(allowance));
         let start = |steps: &&[Arc<Step>]| {
             let cost =
                 (allowance / least_cost.max(1)).saturating_mul(4 * graph.least_cost(&steps[1..]));
@@ -168,6 +191,7 @@ impl<'a, L: Lookups> Replayer<'a, L> {
             let (steps, demand) = (steps.to_vec(), self.flows.demand(&mode));
             let flow = Flow::sieved(graph.clone(), steps, &[shape.table], Some(&demand), allowance);
             Run::new(self.source.clone(), flow, Some(key.digest()))
+                .paid_from(light.clone(), heavy.clone())
         };
         let (mut patches, mut lease) = (Vec::new(), self.flows.private_budget.lease());
         for (nth, some) in parts.chunks(PRIVATE_FLOWS_AT_ONCE).enumerate() {
@@ -175,14 +199,23 @@ impl<'a, L: Lookups> Replayer<'a, L> {
                 tokio::task::yield_now().await;
             }
             let mut runs = Vec::from_iter(some.iter().map(start));
-            join_all(Vec::from_iter(runs.iter_mut().map(Run::finish))).await;
+            join_all(Vec::from_iter(runs.iter_mut().map(|run| self.finish(run, bill)))).await;
             for mut run in runs {
+                run.flow.is_done().then_some(())?;
                 let found = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default().all;
                 lease.grow(Patch::size_of_all(&found)).ok()?;
                 patches.extend(found);
             }
         }
         Some(patches)
+    }
+
+    async fn finish(&self, run: &mut Run<L>, bill: &Bill<'_>) {
+        while !run.flow.is_done() && bill.left() > 0 && !self.is_spent() {
+            run.progress().await;
+            let cost = run.take_cost();
+            self.bill.into_iter().chain([bill]).for_each(|bill| bill.charge(cost));
+        }
     }
 
     /// Takes the first rows of `range` from how they were at one position to how they are at another, which may be

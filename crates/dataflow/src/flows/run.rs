@@ -1,7 +1,7 @@
 //! Drives a [`Flow`]: makes its lookups, in batches, and lets other tasks run meanwhile.
 //!
 //! No flow runs in any other way, so this is where each is bounded. Its memory is leased before each slice of its work, and its
-//! lookups have an allowance. A flow that passes either loses keys, and never an answer.
+//! lookups have [funds](crate::funds). A flow that passes either loses keys, and never an answer.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +15,8 @@ use weir_types::{Digest, Lease, PackedRows, Position};
 
 use super::demand::Mode;
 use super::lookups::{Answer, Kind, LookupLimits, Lookups};
+use super::payers::Payers;
+use crate::funds::HeavyBudget;
 use crate::limits::{
     FOLLOWING_FUEL, LEAST_LEARNED_COST, LOOKUP_ALLOWANCE_FACTOR, LOOKUP_ATTEMPTS, MAX_LEARNED_ROWS,
     PRIVATE_FLOW_BYTES, PRIVATE_LOOKUP_ATTEMPTS, SLICE_COST, SLICES_PER_ROUND,
@@ -32,6 +34,9 @@ pub struct Run<L> {
     lease: Lease,
     /// What the upqueries for its lookups may still cost, once it has had to make one.
     allowance: Option<Arc<AtomicU64>>,
+    payers: Payers,
+    /// What it and its lookups have cost since that was last taken.
+    cost: u64,
     slices: u32,
     /// Whether a lookup has failed, and whether one was at a position that is made up, where none can be answered.
     has_failed_lookup: bool,
@@ -52,6 +57,8 @@ impl<L: Lookups> Run<L> {
             learned,
             lease,
             allowance,
+            payers: Payers::default(),
+            cost: 0,
             slices,
             has_failed_lookup: false,
             has_asked_in_vain: false,
@@ -70,6 +77,17 @@ impl<L: Lookups> Run<L> {
         self.mode.others.extend(digests.map(|it| it.0));
         self.mode.others.sort_unstable();
         self
+    }
+
+    /// The same, if it shares with other runs what its `light` upqueries may cost, and one budget for all `heavy` work.
+    pub fn paid_from(mut self, light: Arc<AtomicU64>, heavy: Arc<HeavyBudget>) -> Self {
+        (self.allowance, self.payers) = (Some(light), Payers::only(heavy));
+        self
+    }
+
+    /// What it and its lookups have cost since it was last asked.
+    pub fn take_cost(&mut self) -> u64 {
+        std::mem::take(&mut self.cost)
     }
 
     /// Whether another run of the same changes might tell more.
@@ -115,6 +133,7 @@ impl<L: Lookups> Run<L> {
             self.flow.mark_full();
         }
         let cost = self.flow.advance(&flows.demand(&self.mode), SLICE_COST);
+        self.cost += cost;
         if self.mode.only.is_some() {
             flows.metrics.private_cost.inc_by(cost);
         }
@@ -136,7 +155,9 @@ impl<L: Lookups> Run<L> {
             let kind = match &question {
                 Question::Row(range) => match materialization(range) {
                     None => Kind::OnDisk(first.position),
-                    Some(table) if self.flow.left_for(&question).is_some_and(is_cheap) => {
+                    Some(table)
+                        if self.flow.payer_of(&question).is_some_and(|it| is_cheap(it.left)) =>
+                    {
                         Kind::CheapRows(table)
                     }
                     Some(table) => Kind::Rows(table),
@@ -160,11 +181,8 @@ impl<L: Lookups> Run<L> {
             let cost = costs.fold(0, u64::saturating_add).saturating_mul(LOOKUP_ALLOWANCE_FACTOR);
             Arc::new(AtomicU64::new(cost))
         });
-        let limits = LookupLimits {
-            attempts: if self.mode.is_shared() { LOOKUP_ATTEMPTS } else { PRIVATE_LOOKUP_ATTEMPTS },
-            allowance: allowance.clone(),
-            budget: flows.budget(&self.mode).clone(),
-        };
+        let attempts =
+            if self.mode.is_shared() { LOOKUP_ATTEMPTS } else { PRIVATE_LOOKUP_ATTEMPTS };
         for (kind, questions) in kinds {
             let step = match kind {
                 Kind::Rows(_) | Kind::CheapRows(_) | Kind::Stretches => first,
@@ -179,12 +197,10 @@ impl<L: Lookups> Run<L> {
                 self.lookups.push(unanswered(questions));
                 continue;
             }
-            self.lookups.push(self.source.clone().look_up(
-                step.clone(),
-                kind,
-                questions,
-                limits.clone(),
-            ));
+            let kept = flows.demand(&self.mode);
+            let funds = self.payers.funds((&self.flow, &kept), kind, &questions, allowance.clone());
+            let limits = LookupLimits { attempts, funds, budget: flows.budget(&self.mode).clone() };
+            self.lookups.push(self.source.clone().look_up(step.clone(), kind, questions, limits));
         }
     }
 
@@ -195,7 +211,11 @@ impl<L: Lookups> Run<L> {
             {
                 self.learned.push((range.clone(), pages[0].clone(), cost));
             }
+            if matches!(fact, Fact::Unknown | Fact::TooDear) {
+                self.cost += self.source.flows().cells.tuning.max_light_cost();
+            }
             if let Some(cost @ 1..) = cost {
+                self.cost += cost;
                 self.flow.bill(question.clone(), cost);
             }
             self.has_failed_lookup |=

@@ -42,6 +42,14 @@ struct Account {
     lookups: u64,
 }
 
+/// The key that pays for a lookup.
+pub struct Payer {
+    /// Tells it from the flow's other keys.
+    pub account: usize,
+    /// What it may still cost.
+    pub left: u64,
+}
+
 impl Account {
     /// How many of its held upqueries may be made now, unless its key cannot afford them all.
     fn affordable_upqueries(&self) -> Option<u64> {
@@ -113,9 +121,9 @@ impl Accounts {
         has_refused
     }
 
-    /// What the key has left for which the upquery for `question` is being made, if it is for any one key.
-    pub fn left_for(&self, question: &Question) -> Option<u64> {
-        self.payers.get(question).map(|&number| self.all[number].left)
+    /// The key for which the upquery for `question` is being made, if it is for any one key.
+    pub fn payer_of(&self, question: &Question) -> Option<Payer> {
+        self.payers.get(question).map(|&account| Payer { account, left: self.all[account].left })
     }
 
     /// Charges what the upquery for `question` has cost to the key that it was made for.

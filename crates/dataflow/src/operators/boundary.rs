@@ -29,6 +29,11 @@ pub trait Kept {
     /// groups that it could be among.
     fn listed_group(&self, shape: &Shape, key: &Key, at: Position) -> Option<PackedRows>;
 
+    /// What computing the dearest of a materialization's open holes is known to cost.
+    fn awaited_cost(&self, _: TableId) -> u64 {
+        0
+    }
+
     /// What computing the cells of a materialization again would cost.
     fn worth(&self, _: TableId) -> u64 {
         0

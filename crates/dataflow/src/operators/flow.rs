@@ -4,12 +4,14 @@
 //! own changes are laid over it. So many entries share their rounds of lookups, and yet each gets its own
 //! patches: a cell is exact at every position, and not only at the last.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_log::Step;
 use weir_planted::Bug;
 use weir_types::{Key, PackedRows, Packer, Position, TableId, prefetch_all};
 
+use super::accounts::Payer;
 use super::arena::Arena;
 use super::boundary::{Allowance, Fact, Finished, Kept, Question};
 use super::gate::Tester;
@@ -239,9 +241,24 @@ impl Flow {
         self.facts.bills.insert(question, cost);
     }
 
-    /// What the upquery for a `question` may cost, unless no one key pays for it.
-    pub fn left_for(&self, question: &Question) -> Option<u64> {
-        self.facts.accounts.left_for(question)
+    /// The key that pays for the upquery for a `question`, unless no one key does.
+    pub fn payer_of(&self, question: &Question) -> Option<Payer> {
+        self.facts.accounts.payer_of(question)
+    }
+
+    /// Its outputs whose rows come from those of `table`.
+    pub fn outputs_above(&self, table: TableId) -> Vec<TableId> {
+        let consumers = |number: usize| self.graph.uses[number].consumers.iter().copied();
+        let mut unvisited =
+            Vec::from_iter(self.graph.nodes.number_of(table).into_iter().flat_map(consumers));
+        let mut above = BTreeSet::new();
+        while let Some(number) = unvisited.pop().map(|it| it as usize) {
+            if above.insert(number) {
+                unvisited.extend(consumers(number));
+            }
+        }
+        above.retain(|&number| self.states.statuses[number].is_output);
+        above.into_iter().map(|number| self.graph.nodes.table(number)).collect()
     }
 
     pub fn answer(&mut self, question: Question, fact: Fact) {

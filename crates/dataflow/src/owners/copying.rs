@@ -13,6 +13,7 @@ use super::messages::{FORMAT, Head, Purpose, Reply, Seek};
 use super::moving::move_head;
 use super::owner::{Computes, Owner};
 use crate::asker::Asker;
+use crate::flows::Replayer;
 
 impl Owner {
     /// Makes a cell of another worker's copy, if one of those that are likely to has or is computing it.
@@ -67,8 +68,16 @@ impl Owner {
         };
         let head = match head.at < at {
             true => Head {
-                prefix: move_head(filler, &self.shards, range, &head, at, None, Asker::Snapshot)
-                    .await?,
+                prefix: move_head(
+                    &Replayer::new(filler),
+                    &self.shards,
+                    range,
+                    &head,
+                    at,
+                    None,
+                    Asker::Snapshot,
+                )
+                .await?,
                 at,
                 ..head
             },

@@ -96,7 +96,7 @@ impl Owner {
         if let Some(head) = self.head_of(range, seek.least_rows) {
             return Some(Reply::Head(head));
         }
-        let mut hole = self.admission.open_ahead(range)?;
+        let mut hole = self.admission.open_ahead(range)?.worth(self.directory.known_cost(range));
         let (mut attempts, mut may_repeat) = (1..CROWDED_ATTEMPTS, !hole.is_told_extremes());
         loop {
             let step = self.cells.reach(hole.start()).await;
@@ -120,7 +120,7 @@ impl Owner {
             if !(is_spoiled && std::mem::take(&mut may_repeat)) {
                 return Some(Reply::Computed(head));
             }
-            hole = self.admission.open_ahead(range)?;
+            hole = self.admission.open_ahead(range)?.worth(head.cost);
         }
     }
 }

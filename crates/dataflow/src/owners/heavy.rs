@@ -3,14 +3,17 @@
 //! Usually an owner has it at [exactly](super::exact) that position. Otherwise the asker opens its hole first. So however long the
 //! owner takes, the asker has gathered the changes that lie between its own position and that of the head, and can undo them.
 //! A fill that is further back than that begins again, and one that is ahead of both owners waits for them.
-//! The readers of one key at one worker share those [changes](crate::cells::Backlog), and take turns to ask, so one reply serves them all.
+//! The readers of one key at one worker share those changes, and take turns to ask, so one reply serves them all.
+//!
+//! A flow [pays](crate::funds) for all of this. It first asks only for what the owners have, and does without a key that it cannot afford.
 //!
 //! Only at its owners is a cell worth what computing it has cost. Any other copy saves no more than asking again,
 //! so a key that is seldom read is followed by those two alone.
 
 use std::sync::Arc;
 
-use futures::future::join;
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture, join};
 use tokio::time::{Instant, timeout};
 use weir_cluster::{Placement, WorkerId};
 use weir_log::Step;
@@ -24,9 +27,18 @@ use super::messages::{Head, Purpose, Reply, Seek};
 use super::moving::move_head;
 use super::owner::Computes;
 use crate::asker::{Asker, Had};
-use crate::cells::{Backlog, Fetch, Version};
+use crate::cells::{Fetch, Hole, Version};
 use crate::flows::{Effort, Replayer};
+use crate::funds::{Bill, HeavyWork};
 use crate::limits::HEAVY_COPY_COST;
+
+/// What the owners are asked for: `least_rows` of a `range`, from `at` on.
+struct Wanted<'a> {
+    range: &'a Range,
+    least_rows: usize,
+    at: Position,
+    purpose: Purpose,
+}
 
 impl Owners {
     /// The first rows of a heavy key at `step`, unless an expression fails for it. A cell that has fewer than
@@ -39,53 +51,52 @@ impl Owners {
         least_rows: usize,
         asker: Asker<'_>,
     ) -> Result<Had> {
+        let (bill, known_cost) = (asker.bill_for(range), || self.directory.known_cost(range));
+        if bill.as_ref().is_some_and(Bill::is_exhausted) {
+            return Ok(Had::Forgone);
+        }
         let (at, latest) = (step.position, self.peers.stream.head().outline());
         let placement = &latest.state.placement;
         let (is_owner, mut silent) = (self.directory.is_owner(range, step, placement), Vec::new());
-        if let Some((owner, other)) = self
-            .usual_owners(range, step, placement)
-            .filter(|_| !is_owner && least_rows <= range.rows / 2 + 1)
+        let is_asked_exactly = !is_owner && least_rows <= range.rows / 2 + 1;
+        if let Some(owners) = self.usual_owners(range, step, placement).filter(|_| is_asked_exactly)
         {
-            let reply = self.exact.ask((owner, other), &latest.state, at, range).await;
-            silent.extend(reply.is_none().then_some(owner));
+            let reply = self.exact.ask(owners, &latest.state, at, range).await;
+            silent.extend(reply.is_none().then_some(owners.0));
             if let Some(Reply::Head(head) | Reply::Computed(head)) = reply {
                 return Ok(self.copy_of(range, head));
             }
         }
-        if matches!(asker, Asker::CheapFlow(_)) {
+        let replayer = Replayer::new(filler).billed_to(bill.as_ref());
+        if replayer.is_spent() {
             return Ok(Had::Forgone);
         }
-        let (_pin, mut hole) = (self.cells.pin(at), self.admission.open_ahead(range));
+        let (_pin, hole) = (self.cells.pin(at), self.admission.open_ahead(range));
+        let mut hole = hole.map(|hole| hole.worth(known_cost()));
         // A head from before the hole could not be kept without its changes being replayed.
         let from = hole.as_ref().filter(|_| asker.can_move()).map_or(at, |it| at.max(it.start()));
-        let wanted = (range, least_rows, from);
-        let ask = Box::pin(self.ask_owners(filler, wanted, step, silent, Some(asker)));
-        let reply = match &hole {
-            Some(hole) => {
-                let effort = match asker {
-                    Asker::Fill => Effort::WITHOUT_FLOW,
-                    _ => Effort::for_heavy_key(self.directory.known_cost(range)),
-                };
-                let replayer = Replayer::new(filler);
-                let bridge = replayer.replay_into(hole, at, effort);
-                let reply = shared_or_asked(&hole.backlog, (range.rows, least_rows), at, ask);
-                self.shards.keep_during(at, join(Box::pin(bridge), reply)).await.1
-            }
-            None => self.shards.keep_during(at, ask).await,
+        let ask = |purpose| {
+            let wanted = Wanted { range, least_rows, at: from, purpose };
+            let ask = self.ask_owners(filler, wanted, step, silent.clone(), Some(asker)).boxed();
+            shared_or_asked(hole.as_ref(), (range.rows, least_rows), at, ask).boxed()
         };
+        let ask = held_or_paid_for(bill.as_ref(), known_cost(), ask).boxed();
+        let effort = match asker {
+            Asker::Fill => Effort::WITHOUT_FLOW,
+            _ => Effort::for_heavy_key(known_cost()),
+        };
+        let bridge = hole.as_ref().map(|hole| Box::pin(replayer.replay_into(hole, at, effort)));
+        let (_, reply) = self.shards.keep_during(at, join(OptionFuture::from(bridge), ask)).await;
+        let Some(reply) = reply else { return Ok(Had::Forgone) };
         let (head, cost) = match reply {
             Reply::Head(head) => (Some(head), HEAVY_COPY_COST),
             Reply::Computed(head @ Head { cost, .. }) => (Some(head), cost),
             Reply::Failed => return Ok(Had::Failed),
             _ => (None, 0),
         };
-        let moved = match &head {
-            Some(head) => {
-                Box::pin(move_head(filler, &self.shards, range, head, at, hole.as_ref(), asker))
-                    .await
-            }
-            None => None,
-        };
+        let (shards, open) = (&self.shards, hole.as_ref());
+        let moving = |head| Box::pin(move_head(&replayer, shards, range, head, at, open, asker));
+        let moved = OptionFuture::from(head.as_ref().map(moving)).await.flatten();
         let mut keep = |head: Head, max_price: u64| {
             self.directory.note_cost(range, head.cost);
             let hole = hole.take_if(|hole| hole.start() <= head.at);
@@ -105,17 +116,16 @@ impl Owners {
         }
         let (prefix, cost) = match moved {
             Some(prefix) => (prefix, cost),
-            None if has_come && matches!(asker, Asker::Fill) => {
-                return Err(Asker::too_early());
-            }
+            None if has_come && asker.can_move() => return Err(Asker::too_early()),
             None => {
-                let Some(head) = self.compute_for_reader(filler, step, range).await? else {
-                    return Ok(Had::Failed);
-                };
+                let computed = self.compute_if_paid_for(filler, step, range, bill.as_ref()).await;
+                let Some(computed) = computed else { return Ok(Had::Forgone) };
+                let Some(head) = computed? else { return Ok(Had::Failed) };
                 keep(head.clone(), u64::MAX);
                 (head.prefix, head.cost)
             }
         };
+        let cost = cost.max(bill.as_ref().map_or(0, |bill| bill.total()));
         let version = self.cells.get(range, at);
         Ok(Had::Cell(version.unwrap_or(Version { prefix, since: at, dependency: None }), cost))
     }
@@ -126,6 +136,22 @@ impl Owners {
         let cost = head.cost.min(HEAVY_COPY_COST);
         self.admission.note_fetched(range, cost);
         Had::Upquery(head.prefix, cost)
+    }
+
+    /// [Computes](Self::compute_for_reader) a key, unless a flow's `bill` cannot take that.
+    fn compute_if_paid_for<'a>(
+        &'a self,
+        filler: &'a Arc<impl Computes>,
+        step: &'a Arc<Step>,
+        range: &'a Range,
+        bill: Option<&'a Bill>,
+    ) -> BoxFuture<'a, Option<Result<Option<Head>>>> {
+        let compute = self.compute_for_reader(filler, step, range).boxed();
+        let Some(bill) = bill else { return compute.map(Some).boxed() };
+        let cost_of = |it: &Result<Option<Head>>| Some(it.as_ref().ok()?.as_ref()?.cost);
+        let turn =
+            bill.in_turn((HeavyWork::Key, self.directory.known_cost(range)), compute, cost_of);
+        self.shards.keep_during(step.position, turn).boxed()
     }
 
     /// Computes a key at `step`, since no owner's head could be taken there.
@@ -155,7 +181,8 @@ impl Owners {
     pub async fn make_ready(&self, filler: &Arc<impl Computes>, range: &Range) {
         let step = self.peers.stream.head().outline();
         if self.directory.can_own(range, &step) {
-            let wanted = (range, range.rows / 2 + 1, step.position);
+            let (least_rows, at) = (range.rows / 2 + 1, step.position);
+            let wanted = Wanted { range, least_rows, at, purpose: Purpose::Read };
             self.ask_owners(filler, wanted, &step, Vec::new(), None).await;
         }
     }
@@ -177,12 +204,12 @@ impl Owners {
         Some((owners[0], owners.get(1).copied()))
     }
 
-    /// Asks each owner in turn that has not been `tried`, for as long as it is at work, for `least_rows` of a `range` from `at` on.
+    /// Asks each owner in turn that has not been `tried`, for as long as it is at work.
     /// The head is of an earlier position only if the owners are behind. With no `asker`, nobody waits for it.
     async fn ask_owners(
         &self,
         filler: &Arc<impl Computes>,
-        (range, least_rows, at): (&Range, usize, Position),
+        Wanted { range, least_rows, at, purpose }: Wanted<'_>,
         step: &Arc<Step>,
         mut tried: Vec<WorkerId>,
         asker: Option<Asker<'_>>,
@@ -192,7 +219,7 @@ impl Owners {
         let mut early = None::<(Head, WorkerId, Instant)>;
         loop {
             let head = self.peers.stream.head().outline();
-            let (placement, purpose) = (&head.state.placement, Purpose::Read);
+            let placement = &head.state.placement;
             let me = self.peers.me(placement);
             let mut owners = self.directory.owners_of(range, step, placement);
             match &early {
@@ -225,15 +252,34 @@ impl Owners {
     }
 }
 
+/// What an owner has already, or else what it computes, unless a flow cannot pay for that.
+async fn held_or_paid_for<'a>(
+    bill: Option<&Bill<'_>>,
+    known_cost: u64,
+    ask: impl Fn(Purpose) -> BoxFuture<'a, Reply>,
+) -> Option<Reply> {
+    let computed = ask(Purpose::Read);
+    let Some(bill) = bill else { return Some(computed.await) };
+    let cost_of = |reply: &Reply| match reply {
+        Reply::Absent => Some(0),
+        reply => reply.head().map(|head| head.cost),
+    };
+    match ask(Purpose::Copy).await {
+        Reply::Absent => bill.in_turn((HeavyWork::Key, known_cost), computed, cost_of).await,
+        reply => Some(reply),
+    }
+}
+
 /// The head that was last fetched for the holes of a key, if it has these `rows` and will do for a reader `at` a position.
 /// Otherwise what `ask` gets. The rows are those that are wanted, and the fewest that would do.
 async fn shared_or_asked(
-    backlog: &Backlog,
+    hole: Option<&Hole>,
     rows: (usize, usize),
     at: Position,
     ask: impl Future<Output = Reply>,
 ) -> Reply {
-    let mut last = backlog.last_fetch.lock().await;
+    let Some(hole) = hole else { return ask.await };
+    let mut last = hole.backlog.last_fetch.lock().await;
     if let Some(Fetch { rows: (wanted, least), prefix, at: fetched_at, cost }) = &*last
         && (*wanted >= rows.0 && *least >= rows.1 && *fetched_at >= at)
     {

@@ -2,8 +2,6 @@
 //!
 //! An open hole may have gathered the changes in between, which are then undone. Otherwise they are replayed from the stream.
 
-use std::sync::Arc;
-
 use futures::future::OptionFuture;
 use tokio::time::timeout;
 use weir_plan::{Prefix, Range};
@@ -19,7 +17,7 @@ use crate::limits::POSITION_PATIENCE;
 
 /// The rows of `head` as they are at another position, if that can be told.
 pub async fn move_head(
-    filler: &Arc<impl Lookups>,
+    replayer: &Replayer<'_, impl Lookups>,
     shards: &Shards,
     range: &Range,
     head: &Head,
@@ -30,18 +28,17 @@ pub async fn move_head(
     if head.at == to || Bug::TakeHeadAsItComes.is_planted() {
         return Some(head.prefix.clone());
     }
-    timeout(POSITION_PATIENCE, filler.flows().stream.wait_for(head.at)).await.ok()?;
+    timeout(POSITION_PATIENCE, replayer.flows.stream.wait_for(head.at)).await.ok()?;
     let carry = async || {
         let _turn = shards
             .keep_during(to, OptionFuture::from(hole.map(|it| it.backlog.flow_turn.lock())))
             .await;
         let allowance = Effort::for_heavy_key(head.cost).cost;
-        let replayer = Replayer::new(filler);
         Box::pin(replayer.replay_to((range, head.prefix.clone()), (head.at, to), allowance)).await
     };
     let Some(hole) = hole.filter(|_| to < head.at) else { return carry().await };
     let rewind = async || {
-        timeout(POSITION_PATIENCE, hole.rewind(&filler.flows().cells, &head.prefix, head.at, to))
+        timeout(POSITION_PATIENCE, hole.rewind(&replayer.flows.cells, &head.prefix, head.at, to))
             .await
             .ok()?
     };
@@ -49,6 +46,7 @@ pub async fn move_head(
     let is_carried_first = matches!(asker, Asker::Flow(_)) && hole.is_of_groups();
     let moved = if is_carried_first { carry().await } else { rewind().await };
     match moved {
+        None if replayer.is_spent() => None,
         None if is_carried_first => rewind().await,
         None if !matches!(asker, Asker::Fill) => carry().await,
         moved => moved,

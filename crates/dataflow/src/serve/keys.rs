@@ -80,7 +80,7 @@ impl KeyServer {
         let (mut replies, mut missing) = (Vec::with_capacity(ranges.len()), Vec::new());
         for ((range, version), cost) in ranges.iter().zip(versions).zip(costs) {
             replies.push(match version.zip(cost) {
-                Some((Version { prefix, .. }, cost)) => {
+                Some(((Version { prefix, .. }, _), cost)) => {
                     Reply::Head(Head { prefix, at, cost: cost.max(directory.known_cost(range)) })
                 }
                 None => {

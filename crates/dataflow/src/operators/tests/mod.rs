@@ -321,7 +321,7 @@ impl World {
             assert!(cost > 0 || flow.is_done() || !asked.is_empty(), "it waits for nothing");
             asked.shuffle(&mut self.rng);
             for question in asked.split_off(self.rng.random_range(0..=asked.len())) {
-                let is_cheap = flow.left_for(&question).is_some_and(|left| left <= POOR_UPKEEP);
+                let is_cheap = flow.payer_of(&question).is_some_and(|it| it.left <= POOR_UPKEEP);
                 let fact = match question {
                     Question::Row(_) if self.has_poor_keys && is_cheap => Fact::TooDear,
                     _ => self.fact(&question),
