@@ -2,6 +2,9 @@
 //!
 //! The tests count work, and none looks at a clock.
 
+#[path = "upkeep/heavy.rs"]
+mod heavy;
+
 use anyhow::{Result, ensure};
 use postgres::Client;
 use rand::rngs::StdRng;
