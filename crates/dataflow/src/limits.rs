@@ -242,6 +242,8 @@ pub const CHURNED_LIGHT_COST: u64 = 40;
 /// What asking an owner costs both workers, and what doing without a copy of a heavy key is taken to, since it has only two owners.
 pub const COPY_COST: u64 = 192;
 pub const HEAVY_COPY_COST: u64 = 512;
+/// How often a long computation looks whether its tables have been replaced.
+pub const BASIS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a worker waits to reach the position of a head or of a pass.
 pub const POSITION_PATIENCE: Duration = Duration::from_secs(2);
 

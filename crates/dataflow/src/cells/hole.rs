@@ -45,6 +45,12 @@ impl Hole {
         self.backlog.changes.lock().start()
     }
 
+    /// Whether its key may have changed since it was opened.
+    pub(crate) fn may_have_changed(&self) -> bool {
+        let is_unchanged = self.backlog.changes.lock().parts().is_some_and(|[_, new]| new.is_empty());
+        !is_unchanged || !self.interest.followed.is_live()
+    }
+
     /// Whether the changes to its key can be worked out without its own rows.
     pub(crate) fn is_of_groups(&self) -> bool {
         self.interest.followed.shape.groups().is_some()

@@ -23,7 +23,7 @@ use super::backlog::Holes;
 use super::pins::Pin;
 use super::version::{Current, Frontier, Versions};
 use crate::keys::{Family, Filter, Shape, ShapeId};
-use crate::limits::{
+use crate::limits::{BASIS_CHECK_INTERVAL, 
     LEAST_PAST_BYTES, MAX_BRIDGES, MAX_DEFAULTS, MAX_PAST_BYTES, MERGED_MISS_COST, MISS_COST,
     PAST_SHARE, PAYING_READS, SHAPE_COST,
 };
@@ -171,6 +171,25 @@ impl Basis {
     /// Whether any may differ between two states.
     pub fn may_differ(a: &ClusterState, b: &ClusterState) -> bool {
         !Arc::ptr_eq(&a.catalog, &b.catalog) || a.unverified_tables != b.unverified_tables
+    }
+
+    /// Returns soon after that of `table` at the `latest` step has come to differ from what it is in `state`.
+    pub async fn until_replaced(
+        table: TableId,
+        state: &ClusterState,
+        latest: impl Fn() -> Arc<Step>,
+    ) {
+        let is_same = |new: &ClusterState| {
+            !Basis::may_differ(state, new)
+                || new.catalog.table(table).is_some()
+                    && Basis::of(table, state) == Basis::of(table, new)
+        };
+        loop {
+            tokio::time::sleep(BASIS_CHECK_INTERVAL).await;
+            if !is_same(&latest().state) {
+                return;
+            }
+        }
     }
 }
 

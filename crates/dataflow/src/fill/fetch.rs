@@ -308,4 +308,14 @@ impl Computes for Filler {
         let upquerier = source.upquerier();
         Ok(Box::pin(upquerier.heads(std::slice::from_ref(range), None)).await?.remove(0))
     }
+
+    async fn compute_light(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        range: &Range,
+    ) -> Option<(Prefix, u64)> {
+        let (source, most) = (Source::light(self, step), Some(self.tuning.max_light_cost()));
+        let upquerier = source.upquerier();
+        Box::pin(upquerier.heads(std::slice::from_ref(range), most)).await.ok()?.pop()?.done()
+    }
 }

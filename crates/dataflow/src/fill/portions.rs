@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use weir_cluster::WorkerId;
 use weir_log::Step;
 use weir_net::{NewestFormat, Request};
-use weir_types::{Position, ShardId, TableId};
+use weir_types::{Key, Position, ShardId, TableId};
 
 use super::Filler;
 use super::limits::{
@@ -19,6 +19,7 @@ use super::limits::{
 };
 use super::source::Source;
 use super::turns::Kind;
+use crate::cells::Basis;
 use crate::owners::FORMAT;
 use crate::tasks::{Movable, on_own_task};
 use crate::upquery::{Helpers, Outcome, Reduced, Task};
@@ -99,16 +100,11 @@ impl Filler {
         on_own_task(async move {
             let (step, table) = (self.peers.step_for_peer(at).await?, task.table());
             // Nothing says that its sender has given it up. One that still wants it, at an old snapshot, computes it itself.
-            let is_dropped = async {
-                sleep(PING_INTERVAL).await;
-                while self.peers.stream.head().state.catalog.table(table).is_some() {
-                    sleep(PING_INTERVAL).await;
-                }
-            };
+            let is_replaced = Basis::until_replaced(table, &step.state, || self.peers.stream.head());
             tokio::select! {
                 biased;
-                reduced = self.reduce(step, task, is_urgent) => reduced,
-                () = is_dropped => None,
+                reduced = self.reduce(step.clone(), task, is_urgent) => reduced,
+                () = is_replaced => None,
             }
         })
         .await
@@ -129,7 +125,7 @@ impl Filler {
             let (source, mut lease) = (Source::heavy(&filler, &step, table), filler.budget.lease());
             lease.grow(task.size()).ok()?;
             let kind = Kind { number: task.kind(), is_scan: task.is_scan(), is_urgent };
-            let turn = filler.background.turns.take(kind).await;
+            let turn = filler.background.turns.take(kind, Key::of(task.values())).await;
             *source.turn.lock() = Some(turn);
             filler.metrics.portions.inc();
             source.upquerier().reduce(task).await.ok()

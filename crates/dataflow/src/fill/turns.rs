@@ -1,14 +1,15 @@
 //! The portions that a worker may compute at once: of lists, which are short, and of shards.
 //!
 //! Those of one materialization are taken in order, so that of many cold keys the first is soon done. The materializations
-//! take turns, and a long portion gives way now and then, so neither many keys nor costly ones keep another view waiting.
+//! take turns, and a long portion gives way now and then, so neither many keys nor costly ones keep another view waiting, and a costly
+//! key does not hold up the others of its own.
 //! [Urgent](super::background) portions have places of their own.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use weir_types::Budget;
+use weir_types::{Budget, Key};
 
 use super::limits::{PORTIONS_PER_CORE, SLICES_PER_TURN, SUSPENDED_PORTION_BYTES};
 use crate::tasks::Semaphores;
@@ -27,8 +28,8 @@ pub struct Turns {
     places: [Arc<Semaphore>; 4],
     /// Only the first of each queue waits for a place.
     queues: Semaphores<Kind>,
-    /// No more of one kind are begun than there are places.
-    begun: Semaphores<Kind>,
+    /// No more for one key are begun than there are places.
+    begun: Semaphores<(Kind, Key)>,
 }
 
 /// What a portion holds from its beginning.
@@ -45,8 +46,8 @@ impl Turns {
         Turns { count, places: [(); 4].map(|()| Arc::new(Semaphore::new(count))), queues, begun }
     }
 
-    pub async fn take(&self, kind: Kind) -> Turn {
-        let _begun = self.begun.acquire(kind, self.count).await;
+    pub async fn take(&self, kind: Kind, key: Key) -> Turn {
+        let _begun = self.begun.acquire((kind, key), self.count).await;
         Turn { kind, slices: 0, place: self.place(kind).await, _begun }
     }
 
@@ -59,7 +60,7 @@ impl Turns {
             .ok()
     }
 
-    /// Counts a slice of a portion, unless its `turn` has ended. After many it queues again, if `budget` can cover its wait.
+    /// Counts a slice of a portion, unless its `turn` has ended. After many it queues again, unless half of `budget` is in use.
     pub async fn give_way(
         &self,
         turn: &Mutex<Option<Turn>>,
@@ -69,6 +70,7 @@ impl Turns {
         let leave = |turn: &mut Turn| {
             turn.slices += 1;
             turn.slices.is_multiple_of(SLICES_PER_TURN).then_some(())?;
+            (budget.available() >= budget.limit() / 2).then_some(())?;
             let lease = budget.charge(SUSPENDED_PORTION_BYTES).ok()?;
             turn.place.take().map(|_| (turn.kind, lease))
         };
@@ -81,18 +83,21 @@ impl Turns {
 }
 
 #[tokio::test]
-async fn a_short_portion_is_done_before_any_long_one_of_another_materialization() {
-    let (turns, budget, order) = (Turns::new(1), Budget::new(1 << 30), Mutex::new(Vec::new()));
-    let compute = async |slices: usize| {
-        let turn = Mutex::new(Some(
-            turns.take(Kind { number: slices as u64, is_scan: false, is_urgent: false }).await,
-        ));
-        for _ in 0..slices {
-            turns.give_way(&turn, &budget, || false).await;
-            tokio::task::yield_now().await;
-        }
-        order.lock().push(slices);
-    };
-    futures::future::join_all([3 * SLICES_PER_TURN; 20].into_iter().chain([1]).map(compute)).await;
-    assert_eq!(order.lock()[0], 1);
+async fn a_short_portion_is_done_before_any_long_one_of_another_materialization_or_key() {
+    for (number, key) in [(1, 0), (0, 1)] {
+        let (turns, budget, order) = (Turns::new(1), Budget::new(1 << 30), Mutex::new(Vec::new()));
+        let compute = async |(number, key, slices): (u64, i64, usize)| {
+            let kind = Kind { number, is_scan: false, is_urgent: false };
+            let key = Key::of([weir_types::Value::Int(key)]);
+            let turn = Mutex::new(Some(turns.take(kind, key).await));
+            for _ in 0..slices {
+                turns.give_way(&turn, &budget, || false).await;
+                tokio::task::yield_now().await;
+            }
+            order.lock().push(slices);
+        };
+        let portions = [(0, 0, 3 * SLICES_PER_TURN); 20].into_iter().chain([(number, key, 1)]);
+        futures::future::join_all(portions.map(compute)).await;
+        assert_eq!(order.lock()[0], 1);
+    }
 }

@@ -5,24 +5,27 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::sleep;
 use weir_types::{Budget, HashMap, IndexId, Lease, Memory};
 
 use super::limits::{ASKER_PATIENCE, MAX_UNASKED_FLIGHTS};
 use super::messages::Reply;
+use super::turns::Turns;
 use crate::cells::CellId;
-use crate::tasks::Semaphores;
 
 pub struct Flights {
     pub budget: Budget,
     pub by_key: Mutex<HashMap<CellId, Arc<Flight>>>,
     /// Each length of key of each index has its own turns, so a cold ranking does not hold up the counts that it waits for.
     /// Nor do computations for one reader hold up those that all share.
-    pub turns: Semaphores<(IndexId, usize, Audience)>,
+    pub turns: Turns<KeyKind>,
     /// The places of those that nobody asks for any more.
     pub unasked: Semaphore,
 }
+
+/// An index, the number of columns in a key of it, and whom that is computed for.
+pub type KeyKind = (IndexId, usize, Audience);
 
 /// Whom a key is computed for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,11 +41,19 @@ pub struct Flight {
     pub is_computing: AtomicBool,
     /// Whether anybody has asked for it since that was last looked at.
     pub is_asked: AtomicBool,
+    /// Is told each time that a reader asks for it.
+    pub has_reader: Notify,
     pub outcome: watch::Sender<Option<Reply>>,
-    pub _lease: Lease,
+    _lease: Lease,
 }
 
 impl Flight {
+    /// One for so many `rows`, which holds a `lease`.
+    pub fn new(rows: usize, _lease: Lease) -> Flight {
+        let (is_computing, is_asked, has_reader, outcome) = Default::default();
+        Flight { rows, is_computing, is_asked, has_reader, outcome, _lease }
+    }
+
     pub async fn outcome(&self) -> Reply {
         self.is_asked.store(true, Relaxed);
         let mut outcome = self.outcome.subscribe();
@@ -89,10 +100,7 @@ async fn only_a_few_flights_go_on_without_askers() {
     use super::limits::POLL;
 
     let (budget, places) = (Budget::new(0), Semaphore::new(1));
-    let [asked, first, second] = [(); 3].map(|()| {
-        let (rows, is_computing, is_asked, outcome) = Default::default();
-        Flight { rows, is_computing, is_asked, outcome, _lease: budget.lease() }
-    });
+    let [asked, first, second] = [(); 3].map(|()| Flight::new(0, budget.lease()));
     let is_given_up = async |it: &Flight| {
         timeout(10 * ASKER_PATIENCE, it.unwanted(&places, || false)).await.is_ok()
     };

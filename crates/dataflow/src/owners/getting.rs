@@ -7,15 +7,14 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use weir_plan::Range;
 
-use super::flights::{Audience, Flight};
-use super::limits::{COMPUTED_AT_ONCE, CROWDED_ATTEMPTS, CROWDED_PAUSE, FLIGHT_BYTES, MAX_FLIGHTS};
-use super::messages::{Purpose, Reply, Seek};
+use super::flights::{Audience, Flight, KeyKind};
+use super::limits::{COMPUTED_AT_ONCE, CROWDED_ATTEMPTS, CROWDED_PAUSE, FLIGHT_BYTES, MAX_FLIGHTS, RECHECK_INTERVAL, RECHECK_REST};
+use super::messages::{Head, Purpose, Reply, Seek};
 use super::owner::{Computes, Owner};
-use crate::cells::CellId;
+use crate::cells::{Basis, CellId, Hole};
 
 impl Owner {
     /// The flight for a key. It is started if there is none, and there is room.
@@ -29,10 +28,8 @@ impl Owner {
         if flights.contains_key(id) || flights.len() >= MAX_FLIGHTS {
             return flights.get(id).cloned();
         }
-        let _lease = self.flights.budget.charge(FLIGHT_BYTES).ok()?;
-        let (is_computing, is_asked, outcome) = Default::default();
-        let flight =
-            Arc::new(Flight { rows: seek.range.rows, is_computing, is_asked, outcome, _lease });
+        let lease = self.flights.budget.charge(FLIGHT_BYTES).ok()?;
+        let flight = Arc::new(Flight::new(seek.range.rows, lease));
         flights.insert(id.clone(), flight.clone());
         let (owner, id, seek, flown) = (self.clone(), id.clone(), seek.clone(), flight.clone());
         let filler = filler.clone();
@@ -66,7 +63,9 @@ impl Owner {
                     (seek.range.index.0, seek.range.key.digest().0, seek.asker);
                 tracing::debug!(index, key, ?asker, "nobody has a heavy key");
                 flight.is_computing.store(true, Relaxed);
-                self.compute_and_keep(filler, seek).await?
+                let kind = self.kind_of(&seek.range, Audience::Cluster);
+                let compute = || self.compute_latest(filler, seek);
+                self.flights.turns.run(kind, || flight.has_reader.notified(), compute).await?
             }
             copy => Reply::Head(copy?),
         };
@@ -74,25 +73,41 @@ impl Owner {
         Some(reply)
     }
 
-    /// Waits until few enough keys like that of `range` are being computed here.
-    pub async fn turn_to_compute(&self, range: &Range, audience: Audience) -> OwnedSemaphorePermit {
+    /// The kind of key among which that of `range` takes [turns](super::turns), and how many places that has.
+    pub(super) fn kind_of(&self, range: &Range, audience: Audience) -> (KeyKind, usize) {
         // The owners of a window lead all its computations, and all workers help with those.
         let catalog = &self.cells.reached().state.catalog.clone();
         let is_windowed =
             catalog.index(range.index).is_some_and(|it| catalog.is_windowed(it.table));
         let count = COMPUTED_AT_ONCE * if is_windowed { self.shards.cores() } else { 1 };
-        let kind = (range.index, range.key.columns().count(), audience);
-        self.flights.turns.acquire(kind, count).await
+        ((range.index, range.key.columns().count(), audience), count)
     }
 
-    /// Computes a key in its turn, and makes a cell of it.
+    /// Computes a key, and begins again whenever one of its tables is replaced.
+    async fn compute_latest(
+        self: &Arc<Self>,
+        filler: &Arc<impl Computes>,
+        seek: &Seek,
+    ) -> Option<Reply> {
+        loop {
+            let step = self.cells.reached();
+            let table = step.state.catalog.index(seek.range.index)?.table;
+            let is_replaced = Basis::until_replaced(table, &step.state, || self.cells.reached());
+            tokio::select! {
+                biased;
+                reply = self.compute_and_keep(filler, seek) => return reply,
+                () = is_replaced => {}
+            }
+        }
+    }
+
+    /// Computes a key, and makes a cell of it.
     async fn compute_and_keep(
         self: &Arc<Self>,
         filler: &Arc<impl Computes>,
         seek: &Seek,
     ) -> Option<Reply> {
         let range = &seek.range;
-        let _turn = self.turn_to_compute(range, Audience::Cluster).await;
         if let Some(head) = self.head_of(range, seek.least_rows) {
             return Some(Reply::Head(head));
         }
@@ -102,7 +117,12 @@ impl Owner {
             let step = self.cells.reach(hole.start()).await;
             let pin =
                 self.directory.can_own(range, &step).then(|| self.cells.pin(step.position))?;
-            let head = match self.compute_here(filler, &step, range).await {
+            let head = tokio::select! {
+                biased;
+                head = self.compute_here(filler, &step, range) => head,
+                head = Box::pin(self.once_light(filler, range, &hole)) => Ok(Some(head)),
+            };
+            let head = match head {
                 // If it gave up, each of its askers would compute the key.
                 Err(error) if error.is_crowded_out() && attempts.next().is_some() => {
                     sleep(CROWDED_PAUSE).await;
@@ -121,6 +141,23 @@ impl Owner {
                 return Some(Reply::Computed(head));
             }
             hole = self.admission.open_ahead(range)?.worth(head.cost);
+        }
+    }
+
+    /// The key of a `hole`, once its changes have made it light. Its readers then need not wait for rows that are gone.
+    async fn once_light(&self, filler: &Arc<impl Computes>, range: &Range, hole: &Hole) -> Head {
+        let mut rest = RECHECK_INTERVAL;
+        loop {
+            sleep(rest).await;
+            let (step, began) = (self.cells.reached(), Instant::now());
+            if hole.may_have_changed()
+                && step.position >= hole.start()
+                && self.directory.can_own(range, &step)
+                && let Some((prefix, cost)) = filler.compute_light(&step, range).await
+            {
+                return Head { prefix, at: step.position, cost };
+            }
+            rest = RECHECK_INTERVAL.max(RECHECK_REST * began.elapsed());
         }
     }
 }

@@ -13,7 +13,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture, join};
+use futures::future::{BoxFuture, OptionFuture, join, ready};
 use tokio::time::{Instant, timeout};
 use weir_cluster::{Placement, WorkerId};
 use weir_log::Step;
@@ -163,12 +163,10 @@ impl Owners {
     ) -> Result<Option<Head>> {
         let (index, key) = (range.index.0, range.key.digest().0);
         tracing::debug!(index, key, "a heavy key is computed for one reader");
-        let compute = async {
-            let turn = self.owner.turn_to_compute(range, Audience::OneReader);
-            let _turn = self.shards.keep_during(step.position, turn).await;
-            self.owner.compute_here(filler, step, range).await
-        };
-        let mut compute = Box::pin(compute);
+        let (owner, kind) = (&self.owner, self.owner.kind_of(range, Audience::OneReader));
+        let compute = || owner.compute_here(filler, step, range);
+        let compute = owner.flights.turns.run(kind, || ready(()), compute);
+        let mut compute = Box::pin(self.shards.keep_during(step.position, compute));
         loop {
             filler.hurry(step, range);
             if let Ok(head) = timeout(POLL, &mut compute).await {

@@ -47,7 +47,13 @@ pub const OPERATOR_PATIENCE: Duration = Duration::from_millis(20);
 /// The most keys that an owner has been asked for and lacks, and how many of one index it computes at once.
 pub const MAX_FLIGHTS: usize = 16 << 10;
 pub const COMPUTED_AT_ONCE: usize = 4;
-/// About what each of those holds while it waits for its turn.
+/// A key's first [trial](super::turns) lasts this long, and each further one so many times as long.
+pub const FIRST_TRIAL: Duration = Duration::from_secs(1);
+pub const TRIAL_GROWTH: u32 = 8;
+/// A key that changes while it is computed is tried as a light one after this long, and after so many times what the last try took.
+pub const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
+pub const RECHECK_REST: u32 = 16;
+/// About what each flight holds while it waits for its turn.
 pub const FLIGHT_BYTES: usize = 4 << 10;
 /// A flight that nobody has asked for in this time is given up, unless it is one of so many. Those are for readers that retry.
 pub const ASKER_PATIENCE: Duration = Duration::from_millis(1500);

@@ -24,6 +24,7 @@ mod moving;
 mod owner;
 mod restore;
 mod saved;
+mod turns;
 
 use std::sync::Arc;
 

@@ -13,7 +13,7 @@ use weir_log::{LogDisk, Step};
 use weir_net::{CallError, Host};
 use weir_plan::{Prefix, Range};
 use weir_store::Shards;
-use weir_types::Result;
+use weir_types::{Position, Result};
 
 use super::directory::Directory;
 use super::flights::Flights;
@@ -41,6 +41,13 @@ pub trait Computes: Lookups {
         step: &Arc<Step>,
         range: &Range,
     ) -> impl Future<Output = Result<Outcome<Prefix>>> + Send;
+
+    /// The same with their cost, if they are light.
+    fn compute_light(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        range: &Range,
+    ) -> impl Future<Output = Option<(Prefix, u64)>> + Send;
 }
 
 /// What a worker's [`Owner`], and its requests for other workers' keys, are built from.
@@ -64,6 +71,8 @@ pub struct Owner {
     /// Held while a checkpoint is written.
     pub(super) writing: tokio::sync::Mutex<()>,
     pub(super) started_at: Instant,
+    /// The end of its stream, and when that was first seen.
+    pub(super) last_entry: parking_lot::Mutex<(Position, Instant)>,
     pub(super) is_cluster_back: OnceCell<()>,
     pub(super) host: Host,
     pub(super) cells: Arc<Cells>,
@@ -90,6 +99,7 @@ impl Owner {
             holdings,
             writing: tokio::sync::Mutex::default(),
             started_at: Instant::now(),
+            last_entry: (parts.peers.stream.head().position, Instant::now()).into(),
             is_cluster_back: OnceCell::new(),
             host: host.clone(),
             restored: counter(
@@ -203,9 +213,6 @@ impl Owner {
                 self.hold(seek, head.cost);
                 return Reply::Head(head);
             }
-            if purpose == Purpose::Read && seek.asker.is_some() {
-                filler.hurry(&self.cells.reached(), &seek.range);
-            }
             let flight = match purpose {
                 Purpose::Restore if self.is_saved(&seek.range).await => {
                     let seek = Seek { purpose: Purpose::BackUp, asker: None, ..seek.clone() };
@@ -216,6 +223,10 @@ impl Owner {
                 Purpose::Copy | Purpose::Restore => self.flights.computing(&id),
             };
             let Some(flight) = flight else { return Reply::Absent };
+            if purpose == Purpose::Read && seek.asker.is_some() {
+                filler.hurry(&self.cells.reached(), &seek.range);
+                flight.has_reader.notify_one();
+            }
             match flight.outcome().await {
                 _ if flight.rows < seek.range.rows => {}
                 // It was only a backup.

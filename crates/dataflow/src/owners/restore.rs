@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use weir_plan::Range;
 
 use super::checkpoint::SavedKey;
@@ -75,7 +75,17 @@ impl Owner {
 
     /// Whether the key of `range` is in the checkpoint that this worker has started with, and is still restoring.
     pub(super) async fn is_saved(&self, range: &Range) -> bool {
-        self.saved_keys.batch_of(&CellId::of(range).expect("it can be kept")).await.is_some()
+        !self.has_lost_the_log()
+            && self.saved_keys.batch_of(&CellId::of(range).expect("it can be kept")).await.is_some()
+    }
+
+    /// Whether its stream has stood still for long. It then restores nothing, so nobody should wait for that.
+    fn has_lost_the_log(&self) -> bool {
+        let (latest, last) = (self.peers.stream.head().position, &mut *self.last_entry.lock());
+        if last.0 != latest {
+            *last = (latest, Instant::now());
+        }
+        !self.is_cluster_back.initialized() && last.1.elapsed() >= PEERS_PATIENCE
     }
 
     /// Makes a cell of a key that the checkpoint has. Those who look for a copy meanwhile wait for its `flight`.
@@ -87,7 +97,12 @@ impl Owner {
     ) -> Option<Head> {
         let batch = self.saved_keys.batch_of(&CellId::of(&seek.range)?).await?;
         flight.is_computing.store(true, Relaxed);
-        self.until_cluster_is_back().await;
+        while timeout(POLL, self.until_cluster_is_back()).await.is_err() {
+            if self.has_lost_the_log() {
+                flight.is_computing.store(false, Relaxed);
+                return None;
+            }
+        }
         batch.is_done.get_or_init(|| Box::pin(self.restore_batch(filler, &batch.keys))).await;
         let head = self.head_of(&seek.range, seek.least_rows);
         flight.is_computing.store(head.is_some(), Relaxed);

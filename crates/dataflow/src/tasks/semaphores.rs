@@ -20,6 +20,11 @@ impl<K: Ord> Semaphores<K> {
         self.of(kind, count).acquire_owned().await.expect("it is never closed")
     }
 
+    /// Likewise, unless it would have to wait.
+    pub fn try_acquire(&self, kind: K, count: usize) -> Option<OwnedSemaphorePermit> {
+        self.of(kind, count).try_acquire_owned().ok()
+    }
+
     fn of(&self, kind: K, count: usize) -> Arc<Semaphore> {
         let mut all = self.0.lock();
         all.retain(|_, it| it.strong_count() > 0);

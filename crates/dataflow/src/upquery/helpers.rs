@@ -79,6 +79,11 @@ impl Task {
         )
     }
 
+    /// The values of the key that it is for.
+    pub fn values(&self) -> &[Value] {
+        &self.values
+    }
+
     /// Whether it is of a whole shard, and so may be long.
     pub fn is_scan(&self) -> bool {
         matches!(self.portion, Portion::Shard(_))
