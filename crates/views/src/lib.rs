@@ -29,6 +29,7 @@ mod limits;
 mod metrics;
 mod obstacle;
 mod outcome;
+mod overload;
 mod parts;
 mod query;
 mod reach;

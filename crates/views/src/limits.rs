@@ -89,6 +89,15 @@ pub const STORM_LULL: Duration = Duration::from_millis(250);
 /// Their wait is reckoned from how fast the queue was served in the last such period. A shorter queue than this takes all.
 pub const STORM_DRAIN_PERIOD: Duration = Duration::from_millis(40);
 pub const LEAST_STORM_QUEUE: usize = 32;
+/// A worker is overloaded once its queues have together been long, and a newcomer's wait over the first, for the second.
+pub const OVERLOAD_WAIT: Duration = Duration::from_secs(1);
+pub const OVERLOAD_STANDING: Duration = Duration::from_millis(1500);
+/// They are then cut to what it serves in this time, but to no fewer than so many for a view, until none is refused for so long.
+pub const OVERLOAD_QUEUE_AGE: Duration = Duration::from_millis(400);
+pub const LEAST_OVERLOAD_QUEUE: usize = 4;
+pub const OVERLOAD_LULL: Duration = Duration::from_secs(1);
+/// They are looked at this often.
+pub const OVERLOAD_PERIOD: Duration = Duration::from_millis(200);
 /// A view has a crowd once most of its misses have gone unanswered in so many periods in a row. Each lasts at least so long,
 /// and has at least so many misses. With none for two periods the crowd has left.
 pub const CROWD_PERIODS: u32 = 3;

@@ -21,6 +21,7 @@ use crate::limits::{
     MAX_FLIGHTS, MAX_FLIGHTS_PER_VIEW, MAX_OVERDRAWING_FUEL, MAX_QUEUE_AGE, MAX_SHORT_QUEUE_AGE,
     OVERDRAFT_FUEL, ROUND_FUEL, SHORT_QUEUE, SPARE_FLIGHTS,
 };
+use crate::overload::{Overload, Queues};
 use crate::storm::Storm;
 
 /// What a turn is for. Each has a queue of its own.
@@ -59,6 +60,8 @@ struct FairQueue<W> {
     /// The fills that have started and not ended, for each view and in all.
     flights: HashMap<ReaderId, Flights>,
     all_flights: usize,
+    /// How many have ever been served from the queues of fills.
+    fills_served: u64,
     /// Whether the process is past its limit of memory, so that each view may have only one.
     is_overdrawn: bool,
 }
@@ -87,6 +90,7 @@ impl<W: Waiter> FairQueue<W> {
             virtual_time,
             flights,
             all_flights,
+            fills_served: 0,
             is_overdrawn: false,
         }
     }
@@ -143,12 +147,22 @@ impl<W: Waiter> FairQueue<W> {
         let Reverse((_, work)) = ready.pop().filter(|_| self.credit > 0)?;
         let queue = self.queues.get_mut(&work).expect("it was found");
         let (fuel, waiter) = queue.waiters.pop_front().expect("it has a waiter");
+        self.fills_served += u64::from(matches!(work, Work::Fill(_)));
         let fuel = if waiter.has_left() { 0 } else { fuel };
         self.virtual_time = self.virtual_time.max(queue.served);
         queue.served = self.virtual_time + fuel;
         self.credit = self.credit.saturating_sub(fuel);
         ready.extend((!queue.waiters.is_empty()).then_some(Reverse((queue.served, work))));
         Some(waiter)
+    }
+
+    /// The fills that wait only for a round, when writes have caused so many `holds`.
+    fn ready_fills(&self, holds: u64) -> Queues {
+        let is_ready = |work: Work| matches!(work, Work::Fill(_)) && self.has_room_for(work);
+        let ready = self.queues.iter().filter(|(work, _)| is_ready(**work));
+        let lengths = ready.map(|(_, queue)| queue.waiters.len()).filter(|&it| it > 0);
+        let (waiters, views) = lengths.fold((0, 0), |(all, views), it| (all + it, views + 1));
+        Queues { waiters, views, served: self.fills_served, holds }
     }
 
     /// Gives how many the view then has.
@@ -172,6 +186,7 @@ pub struct Scheduler {
     queue: Mutex<FairQueue<Task>>,
     /// The views whose queues have been long, and the count of holds by writes that those go with.
     storms: Mutex<(HashMap<ReaderId, Storm>, u64)>,
+    overload: Mutex<Overload>,
     /// Is told when another round may be of use.
     wanted: Notify,
     /// Is told each time that the process is found past its limit of memory, or a view to have a crowd.
@@ -220,7 +235,7 @@ impl InFlight {
 /// How a read comes to ask for a fill.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Claim {
-    /// It is behind another of its connection. It may wait, unless its view has a [storm](Storm).
+    /// It is behind another of its connection. It may wait, unless there is a [storm](Storm) or an [overload](Overload).
     Weak,
     Wait,
     /// It has waited, and may start.
@@ -230,10 +245,11 @@ pub enum Claim {
 impl Scheduler {
     /// Starts one that gives out a round at a time for each of so many threads.
     pub fn start(threads: usize) -> Arc<Scheduler> {
-        let (queue, (storms, wanted, must_shed)) =
+        let (queue, (storms, overload, wanted, must_shed)) =
             (Mutex::new(FairQueue::new()), Default::default());
         let least_flights = threads + SPARE_FLIGHTS;
-        let scheduler = Arc::new(Scheduler { queue, storms, wanted, must_shed, least_flights });
+        let scheduler =
+            Arc::new(Scheduler { queue, storms, overload, wanted, must_shed, least_flights });
         (0..threads).for_each(|_| _ = tokio::spawn(scheduler.clone().give_rounds()));
         scheduler
     }
@@ -257,7 +273,7 @@ impl Scheduler {
         Some(Turn { signal, place })
     }
 
-    /// Whether one more fill of `view` would be the excess of a [crowd](Crowd) or a [storm](Storm). None is while `held_by_writes` rises.
+    /// Whether one more fill of `view` would be the excess of a [crowd](Crowd), a [storm](Storm) or an [overload](Overload). None is while `held_by_writes` rises.
     pub fn is_excess(
         &self,
         view: ReaderId,
@@ -280,8 +296,12 @@ impl Scheduler {
         let queue = (claim == Claim::Weak).then(|| queues.queues.get(&Work::Fill(view))).flatten();
         let Some(Queue { waiters, .. }) = queue else { return false };
         let (waiters, now) = (waiters.len(), Instant::now());
+        let holds = held_by_writes();
+        if self.overload.lock().refuses(now, waiters, || queues.ready_fills(holds)) {
+            return true;
+        }
         drop(queues);
-        let (holds, (storms, known_holds)) = (held_by_writes(), &mut *self.storms.lock());
+        let (storms, known_holds) = &mut *self.storms.lock();
         if std::mem::replace(known_holds, holds) != holds {
             storms.clear();
         }

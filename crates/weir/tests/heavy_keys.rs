@@ -1,6 +1,9 @@
 //! A key that is dear to compute is computed once: for all workers, through timeouts, and through the loss of any one.
 //! A storm of upqueries stays within `--memory`.
 
+#[path = "heavy_keys/owners.rs"]
+mod owners;
+
 use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

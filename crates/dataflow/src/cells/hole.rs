@@ -47,7 +47,8 @@ impl Hole {
 
     /// Whether its key may have changed since it was opened.
     pub(crate) fn may_have_changed(&self) -> bool {
-        let is_unchanged = self.backlog.changes.lock().parts().is_some_and(|[_, new]| new.is_empty());
+        let is_unchanged =
+            self.backlog.changes.lock().parts().is_some_and(|[_, new]| new.is_empty());
         !is_unchanged || !self.interest.followed.is_live()
     }
 

@@ -23,9 +23,9 @@ use super::backlog::Holes;
 use super::pins::Pin;
 use super::version::{Current, Frontier, Versions};
 use crate::keys::{Family, Filter, Shape, ShapeId};
-use crate::limits::{BASIS_CHECK_INTERVAL, 
-    LEAST_PAST_BYTES, MAX_BRIDGES, MAX_DEFAULTS, MAX_PAST_BYTES, MERGED_MISS_COST, MISS_COST,
-    PAST_SHARE, PAYING_READS, SHAPE_COST,
+use crate::limits::{
+    BASIS_CHECK_INTERVAL, LEAST_PAST_BYTES, MAX_BRIDGES, MAX_DEFAULTS, MAX_PAST_BYTES,
+    MERGED_MISS_COST, MISS_COST, PAST_SHARE, PAYING_READS, SHAPE_COST,
 };
 use crate::operators::{Graph, Nodes, Output};
 use crate::planted;

@@ -14,6 +14,7 @@ use weir_store::{Priority, is_in_one_shard};
 use weir_types::{Position, Result};
 
 use super::Filler;
+use super::background::Job;
 use super::source::{Source, in_two_kinds};
 use crate::asker::{Asker, Had};
 use crate::cells::{CellId, Version};
@@ -295,7 +296,8 @@ impl Filler {
 
 impl Computes for Filler {
     fn hurry(&self, step: &Step, range: &Range) {
-        step.state.catalog.index(range.index).inspect(|it| self.background.hurry(it.table));
+        let index = step.state.catalog.index(range.index);
+        index.inspect(|it| self.background.hurry(it.table, Some(range.key.digest())));
     }
 
     async fn compute_heavy(
@@ -304,7 +306,7 @@ impl Computes for Filler {
         range: &Range,
     ) -> Result<Outcome<Prefix>> {
         let index = step.state.catalog.index(range.index).expect("a range is of an index");
-        let source = Source::heavy(self, step, index.table);
+        let source = Source::heavy(self, step, Job { table: index.table, key: range.key.digest() });
         let upquerier = source.upquerier();
         Ok(Box::pin(upquerier.heads(std::slice::from_ref(range), None)).await?.remove(0))
     }

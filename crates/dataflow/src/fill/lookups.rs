@@ -210,20 +210,23 @@ impl Round<'_> {
     ) -> Result<Vec<Outcome<Fact>>> {
         let source = Source::light(self.filler, self.step).asked_by(Asker::Flow(self.funds));
         let (upquerier, catalog) = (source.upquerier(), &self.step.state.catalog);
-        let keys = Vec::from_iter(questions.iter().filter_map(|question| match question {
-            Question::Extreme(_, _, key, _) | Question::Referrers(_, _, key, ..) => {
-                Some(key.clone())
-            }
-            Question::Row(_) | Question::List(..) | Question::Ahead(_) => None,
-        }));
         Ok(match self.kind {
             Kind::Extremes(table, nth, _) => {
-                let values = upquerier.extremes(table, nth, &keys, max_cost).await?;
+                let groups =
+                    Vec::from_iter(questions.iter().filter_map(|question| match question {
+                        Question::Extreme(_, _, group, _) => Some(group),
+                        _ => None,
+                    }));
+                let values = upquerier.extremes(table, nth, &groups, max_cost).await?;
                 values.into_iter().map(|outcome| outcome.map(Fact::Extreme)).collect()
             }
             Kind::Referrers(table, nth, ..) => {
                 let primary =
                     catalog.primary_key(catalog.table(table).expect("it is there")).columns.len();
+                let keys = Vec::from_iter(questions.iter().filter_map(|question| match question {
+                    Question::Referrers(_, _, key, ..) => Some(key.clone()),
+                    _ => None,
+                }));
                 let found = upquerier.referrers(table, nth, &keys, max_cost).await?;
                 found.into_iter().map(|it| it.map(|rows| keys_of(&rows, primary))).collect()
             }

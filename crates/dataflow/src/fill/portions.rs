@@ -14,6 +14,7 @@ use weir_net::{NewestFormat, Request};
 use weir_types::{Key, Position, ShardId, TableId};
 
 use super::Filler;
+use super::background::Job;
 use super::limits::{
     CHURNED_PORTION_ROWS, CHURNED_REDUCED_BYTES, PING_INTERVAL, PING_PATIENCE, PORTION_PATIENCE,
 };
@@ -43,7 +44,8 @@ impl Helpers for Source<'_> {
     fn send(&self, worker: WorkerId, task: Task) -> BoxFuture<'static, Option<Outcome<Reduced>>> {
         let (filler, step, heavy) = (self.filler.clone(), self.step.clone(), self.heavy);
         Box::pin(async move {
-            let (endpoint, at, table) = (&filler.peers.endpoint, step.position, task.table());
+            let (endpoint, at) = (&filler.peers.endpoint, step.position);
+            let Job { table, key } = job_of(&task);
             let address =
                 filler.peers.stream.head().state.placement.workers.get(&worker)?.address.clone();
             // Whoever computes a light key is waiting for it.
@@ -55,7 +57,7 @@ impl Helpers for Source<'_> {
                     sleep(PING_INTERVAL).await;
                     filler.shards.keep(at);
                     let has_answered = match is_urgent() {
-                        true if is_here => (filler.background.hurry(table), true).1,
+                        true if is_here => (filler.background.hurry(table, Some(key)), true).1,
                         _ if is_here => true,
                         _ if !filler.peers.stream.head().state.placement.is_up(worker) => false,
                         true if can_hurry => {
@@ -100,7 +102,8 @@ impl Filler {
         on_own_task(async move {
             let (step, table) = (self.peers.step_for_peer(at).await?, task.table());
             // Nothing says that its sender has given it up. One that still wants it, at an old snapshot, computes it itself.
-            let is_replaced = Basis::until_replaced(table, &step.state, || self.peers.stream.head());
+            let is_replaced =
+                Basis::until_replaced(table, &step.state, || self.peers.stream.head());
             tokio::select! {
                 biased;
                 reduced = self.reduce(step.clone(), task, is_urgent) => reduced,
@@ -116,22 +119,26 @@ impl Filler {
         task: Task,
         is_urgent: bool,
     ) -> Movable<Option<Outcome<Reduced>>> {
-        let (filler, table) = (self.clone(), task.table());
+        let (filler, job) = (self.clone(), job_of(&task));
         if is_urgent {
-            self.background.hurry(table);
+            self.background.hurry(job.table, Some(job.key));
             self.metrics.urgent_portions.inc();
         }
         let reduce = async move {
-            let (source, mut lease) = (Source::heavy(&filler, &step, table), filler.budget.lease());
+            let (source, mut lease) = (Source::heavy(&filler, &step, job), filler.budget.lease());
             lease.grow(task.size()).ok()?;
             let kind = Kind { number: task.kind(), is_scan: task.is_scan(), is_urgent };
-            let turn = filler.background.turns.take(kind, Key::of(task.values())).await;
+            let turn = filler.background.turns.take(kind, job.key.0).await;
             *source.turn.lock() = Some(turn);
             filler.metrics.portions.inc();
             source.upquerier().reduce(task).await.ok()
         };
         self.background.blocking.movable(None, Box::pin(reduce))
     }
+}
+
+fn job_of(task: &Task) -> Job {
+    Job { table: task.table(), key: Key::of(task.values()).digest() }
 }
 
 /// Asks for a portion of an upquery.

@@ -14,9 +14,10 @@ use weir_exec::{Page, Snapshot};
 use weir_log::Step;
 use weir_plan::{Heads, Lent, Lookup, Prefix, Range, Target};
 use weir_store::Priority;
-use weir_types::{Account, Result, TableId};
+use weir_types::{Account, Result};
 
 use super::Filler;
+use super::background::Job;
 use super::turns::Turn;
 use crate::asker::Asker;
 use crate::upquery::Upquerier;
@@ -25,8 +26,8 @@ use crate::upquery::Upquerier;
 pub struct Source<'a> {
     pub filler: &'a Arc<Filler>,
     pub step: &'a Arc<Step>,
-    /// The materialization, if it is for a heavy key of one. That gives way to other reads.
-    pub heavy: Option<TableId>,
+    /// Present if it is for a heavy key. That gives way to other reads.
+    pub heavy: Option<Job>,
     /// Who wants the keys beneath.
     asker: Asker<'a>,
     /// Its turn, if it is for a portion of another upquery.
@@ -46,8 +47,8 @@ impl<'a> Source<'a> {
         Source { asker, ..self }
     }
 
-    pub fn heavy(filler: &'a Arc<Filler>, step: &'a Arc<Step>, table: TableId) -> Self {
-        Source { heavy: Some(table), ..Source::light(filler, step) }
+    pub fn heavy(filler: &'a Arc<Filler>, step: &'a Arc<Step>, job: Job) -> Self {
+        Source { heavy: Some(job), ..Source::light(filler, step) }
     }
 
     /// To be called before it waits for other portions, which could otherwise be waiting for its turn.
@@ -100,7 +101,7 @@ impl Snapshot for Source<'_> {
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
         let is_scan = lookups.iter().any(|(lookup, _)| matches!(lookup.target, Target::Shard(_)));
         let priority = match (self.heavy, is_scan) {
-            (Some(table), true) if !self.filler.background.is_urgent(table) => Priority::Backfill,
+            (Some(job), true) if !self.filler.background.is_urgent(job) => Priority::Backfill,
             (None, false) => Priority::Miss,
             _ => Priority::Scan,
         };
@@ -117,7 +118,7 @@ impl Snapshot for Source<'_> {
         self.filler.shards.keep(self.step.position);
         let Filler { background, budget, .. } = &**self.filler;
         match self.heavy {
-            Some(table) => background.pause(table, &self.turn, budget).await,
+            Some(job) => background.pause(job, &self.turn, budget).await,
             None => tokio::task::yield_now().await,
         }
         Ok(())

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use weir_types::{Budget, Key};
+use weir_types::Budget;
 
 use super::limits::{PORTIONS_PER_CORE, SLICES_PER_TURN, SUSPENDED_PORTION_BYTES};
 use crate::tasks::Semaphores;
@@ -29,7 +29,7 @@ pub struct Turns {
     /// Only the first of each queue waits for a place.
     queues: Semaphores<Kind>,
     /// No more for one key are begun than there are places.
-    begun: Semaphores<(Kind, Key)>,
+    begun: Semaphores<(Kind, u64)>,
 }
 
 /// What a portion holds from its beginning.
@@ -46,7 +46,8 @@ impl Turns {
         Turns { count, places: [(); 4].map(|()| Arc::new(Semaphore::new(count))), queues, begun }
     }
 
-    pub async fn take(&self, kind: Kind, key: Key) -> Turn {
+    /// Waits to begin a portion for the key with some digest.
+    pub async fn take(&self, kind: Kind, key: u64) -> Turn {
         let _begun = self.begun.acquire((kind, key), self.count).await;
         Turn { kind, slices: 0, place: self.place(kind).await, _begun }
     }
@@ -86,9 +87,8 @@ impl Turns {
 async fn a_short_portion_is_done_before_any_long_one_of_another_materialization_or_key() {
     for (number, key) in [(1, 0), (0, 1)] {
         let (turns, budget, order) = (Turns::new(1), Budget::new(1 << 30), Mutex::new(Vec::new()));
-        let compute = async |(number, key, slices): (u64, i64, usize)| {
+        let compute = async |(number, key, slices): (u64, u64, usize)| {
             let kind = Kind { number, is_scan: false, is_urgent: false };
-            let key = Key::of([weir_types::Value::Int(key)]);
             let turn = Mutex::new(Some(turns.take(kind, key).await));
             for _ in 0..slices {
                 turns.give_way(&turn, &budget, || false).await;

@@ -23,7 +23,8 @@ pub async fn amend_head(
     changes: Changes,
 ) -> Option<Prefix> {
     let steps = [step.clone(), step_after(step, changes)];
-    let Found { shape, patches, .. } = patches_between(source, steps, &[range], u64::MAX).await?;
+    let Found { shape, patches, .. } =
+        patches_between(source, (steps, false), &[range], u64::MAX).await?;
     let patches = Vec::from_iter(patches?.into_iter().filter(|it| it.key == range.key));
     let wanted = range.rows.max(prefix.rows.len());
     source.flows().cells.patched(&shape, (prefix, wanted), &patches)
@@ -55,7 +56,7 @@ pub async fn catch_up(
     Arc::get_mut(&mut past).expect("it is new").entry.time = time;
     let ranges = Vec::from_iter(heads.iter().map(|(range, _)| *range));
     let Some(Found { shape, patches, was_unlucky }) =
-        patches_between(source, [step.clone(), past], &ranges, allowance).await
+        patches_between(source, ([step.clone(), past], true), &ranges, allowance).await
     else {
         return CaughtUp::default();
     };
@@ -84,10 +85,10 @@ struct Found {
     was_unlucky: bool,
 }
 
-/// The patches of some `ranges` of one shape, from a real step to one that is made up.
+/// The patches of some `ranges` of one shape, from a real step to one that is made up, and that perhaps `is_undoing` the log's.
 async fn patches_between(
     source: &Arc<impl Lookups>,
-    steps: [Arc<Step>; 2],
+    (steps, is_undoing): ([Arc<Step>; 2], bool),
     ranges: &[&Range],
     allowance: u64,
 ) -> Option<Found> {
@@ -104,7 +105,7 @@ async fn patches_between(
     );
     let mut run = Run::new(source.clone(), flow, Some(range.key.digest()))
         .also_for(others.iter().map(|it| it.key.digest()))
-        .up_to(step.position);
+        .up_to(step.position, is_undoing);
     run.finish().await;
     let patches = run.flow.take_finished().pop()?.patches;
     let patches = patches.map(|mut it| it.pop().unwrap_or_default().all);

@@ -25,6 +25,8 @@ pub struct Mode {
     pub others: Vec<u64>,
     /// The flow's entries after this are not the log's, so nothing can be looked up there.
     pub last_real: Position,
+    /// Whether those lead into the past, so that their patches will be applied in reverse.
+    pub is_undoing: bool,
 }
 
 /// All that the operators of one flow can read without waiting.
@@ -38,7 +40,7 @@ pub struct Demand<'a> {
 
 impl Mode {
     pub fn new(only: Option<Digest>) -> Mode {
-        Mode { only, others: Vec::new(), last_real: Position(u64::MAX) }
+        Mode { only, others: Vec::new(), last_real: Position(u64::MAX), is_undoing: false }
     }
 
     /// Whether it is the follower's.
@@ -133,6 +135,14 @@ impl Kept for Demand<'_> {
 
     fn is_private(&self) -> bool {
         self.mode.only.is_some()
+    }
+
+    fn is_real(&self, at: Position) -> bool {
+        at <= self.mode.last_real
+    }
+
+    fn is_undoing(&self) -> bool {
+        self.mode.is_undoing
     }
 
     fn at_hand(&self, range: &Range, at: Position) -> Option<Prefix> {

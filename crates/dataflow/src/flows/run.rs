@@ -66,9 +66,9 @@ impl<L: Lookups> Run<L> {
         }
     }
 
-    /// The same, if the entries after `position` are a transaction's own.
-    pub fn up_to(mut self, position: Position) -> Self {
-        self.mode.last_real = position;
+    /// The same, if the entries after `position` are a transaction's own, or else it `is_undoing` the log's.
+    pub fn up_to(mut self, position: Position, is_undoing: bool) -> Self {
+        (self.mode.last_real, self.mode.is_undoing) = (position, is_undoing);
         self
     }
 

@@ -9,7 +9,20 @@ use std::collections::btree_map::Entry;
 use weir_expr::{Aggregate, AggregateFunction, Context};
 use weir_plan::{Group, Groups};
 use weir_planted::Bug;
-use weir_types::{Result, Row, Value};
+use weir_types::{Key, Result, Row, Value};
+
+/// The key of a group, and some values of one of its `min`s or `max`es that count so many times more than its rows have them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Amended {
+    pub key: Key,
+    pub values: Box<[(Value, i64)]>,
+}
+
+impl From<Key> for Amended {
+    fn from(key: Key) -> Amended {
+        Amended { key, values: Box::default() }
+    }
+}
 
 #[derive(Clone, Debug)]
 pub struct Difference {
@@ -19,6 +32,8 @@ pub struct Difference {
     values: BTreeMap<(usize, Value), i64>,
     /// The values that some of those aggregates have afterwards, if they have been looked up.
     pub next_extremes: Vec<(usize, Value)>,
+    /// Likewise for the values that they had before.
+    pub former_extremes: Vec<(usize, Value)>,
     /// Whether it lacks a row, for which an expression failed.
     pub is_unknown: bool,
 }
@@ -26,8 +41,9 @@ pub struct Difference {
 impl Difference {
     /// No change to the group with `key`, whose `linear` aggregates those are.
     pub fn new(key: Row, linear: &[Aggregate]) -> Difference {
-        let (values, next_extremes, is_unknown) = Default::default();
-        Difference { linear: Group::new(key, linear), values, next_extremes, is_unknown }
+        let (values, next_extremes, former_extremes, is_unknown) = Default::default();
+        let linear = Group::new(key, linear);
+        Difference { linear, values, next_extremes, former_extremes, is_unknown }
     }
 
     /// The values of the group's key.
@@ -94,8 +110,19 @@ impl Difference {
     /// The one that undoes it.
     pub fn negated(&self) -> Difference {
         let values = self.values.iter().map(|(value, count)| (value.clone(), -count)).collect();
-        let (linear, next_extremes) = (self.linear.negated(), Vec::new());
-        Difference { linear, values, next_extremes, is_unknown: self.is_unknown }
+        Difference {
+            linear: self.linear.negated(),
+            values,
+            next_extremes: self.former_extremes.clone(),
+            former_extremes: Vec::new(),
+            is_unknown: self.is_unknown,
+        }
+    }
+
+    /// The group with `key`, with what this does to the values of its `nth` aggregate.
+    pub fn amend(&self, key: Key, nth: usize) -> Amended {
+        let own = self.values.iter().filter(|((of, _), _)| *of == nth);
+        Amended { key, values: own.map(|((_, value), count)| (value.clone(), *count)).collect() }
     }
 
     /// About the memory that it takes.
@@ -104,6 +131,7 @@ impl Difference {
             .values
             .keys()
             .chain(&self.next_extremes)
+            .chain(&self.former_extremes)
             .map(|it| 2 * size_of_val(it) + it.1.heap_size());
         size_of::<Difference>() + self.linear.heap_size() + values.sum::<usize>()
     }

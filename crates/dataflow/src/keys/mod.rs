@@ -6,7 +6,7 @@ mod ranking;
 mod shape;
 mod tested;
 
-pub use self::difference::Difference;
+pub use self::difference::{Amended, Difference};
 pub use self::filter::{Family, Filter, Probe};
 pub use self::ranking::CountRanking;
 pub use self::shape::{Delta, Part, Patch, Shape, ShapeId};

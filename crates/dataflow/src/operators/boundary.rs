@@ -8,7 +8,7 @@ use weir_plan::{Prefix, Range};
 use weir_types::{Digest, IndexId, Key, PackedRows, Position, TableId, Value};
 
 use crate::far::{Hop, Links};
-use crate::keys::{Patch, Probe, Shape};
+use crate::keys::{Amended, Patch, Probe, Shape};
 use crate::limits::ROW_COST;
 
 /// What a flow needs to know of the cells.
@@ -68,6 +68,16 @@ pub trait Kept {
         false
     }
 
+    /// Whether the entry at a position is the log's. Nothing can be looked up at one that is made up.
+    fn is_real(&self, _: Position) -> bool {
+        true
+    }
+
+    /// Whether its patches will be applied in reverse.
+    fn is_undoing(&self) -> bool {
+        false
+    }
+
     /// The first rows of a range `at` a position, if they can be had without waiting.
     fn at_hand(&self, range: &Range, at: Position) -> Option<Prefix>;
 }
@@ -85,7 +95,7 @@ pub enum Question {
     /// they are more than so many.
     Referrers(TableId, usize, Key, Position, usize),
     /// The value of the `min` or `max` with this number, for a group at a position.
-    Extreme(TableId, usize, Key, Position),
+    Extreme(TableId, usize, Amended, Position),
 }
 
 /// The answer to a [`Question`].

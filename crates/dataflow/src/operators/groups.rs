@@ -198,8 +198,16 @@ impl Work<'_> {
             let table = self.graph.nodes.table(number);
             let lost = difference.losses(&plan.groups).filter(|(nth, _)| unasked.contains(nth));
             let lost = Vec::from_iter(lost.map(|(nth, value)| (nth, value.clone())));
+            let difference = difference.clone();
             self.ask_after_ties((number, &plan.groups), key, changed, &lost);
-            let ask = |&nth| (nth, self.ask(Question::Extreme(table, nth, key.clone(), changed)));
+            let ask = |&nth| {
+                // An entry that is made up is its flow's only one.
+                let (group, at) = match self.kept.is_real(changed) {
+                    true => (key.clone().into(), changed),
+                    false => (difference.amend(key.clone(), nth), self.start()),
+                };
+                (nth, self.ask(Question::Extreme(table, nth, group, at)))
+            };
             for (nth, fact) in Vec::from_iter(unasked.iter().map(ask)) {
                 extremes
                     .push((nth, if let Fact::Extreme(value) = fact? { Some(value) } else { None }));
@@ -217,7 +225,7 @@ impl Work<'_> {
         lost: &[(usize, Value)],
     ) {
         let table = self.graph.nodes.table(number);
-        let question = |nth, at| Question::Extreme(table, nth, key.clone(), at);
+        let question = |nth, at| Question::Extreme(table, nth, key.clone().into(), at);
         let is_asked =
             |(nth, _): &(usize, _)| self.facts.known.contains_key(&question(*nth, changed));
         if !are_ranked(groups) || lost.iter().all(is_asked) {
@@ -237,22 +245,22 @@ impl Work<'_> {
         questions.into_iter().for_each(|question| _ = self.ask(question));
     }
 
-    /// A `difference` of the group with `key`, with the next value of each extreme that it may lose `at` its position.
-    fn with_next_extremes(
+    /// The values that the group with `key` has `at` a position, for each extreme that a `difference` may lose.
+    fn extremes_after(
         &mut self,
         (number, groups): (usize, &Groups),
         (at, key): (Position, &Key),
         difference: &Difference,
-    ) -> Result<Arc<Difference>, Stop> {
-        let (table, mut whole) = (self.graph.nodes.table(number), difference.clone());
-        let ask = |(nth, _)| (nth, self.ask(Question::Extreme(table, nth, key.clone(), at)));
+    ) -> Result<Vec<(usize, Value)>, Stop> {
+        let (table, mut values) = (self.graph.nodes.table(number), Vec::new());
+        let ask = |(nth, _)| (nth, self.ask(Question::Extreme(table, nth, key.clone().into(), at)));
         for (nth, fact) in Vec::from_iter(difference.losses(groups).map(ask)) {
             if let Fact::Extreme(value) = fact? {
-                whole.next_extremes.push((nth, value));
+                values.push((nth, value));
             }
         }
-        self.bytes += whole.size();
-        Ok(Arc::new(whole))
+        self.bytes += difference.size();
+        Ok(values)
     }
 
     /// Patches the cells that have the group with `key`.
@@ -295,10 +303,23 @@ impl Work<'_> {
             };
             by_row.extend(wants_row.then(|| shape.id()));
         }
+        let groups = (number, &plan.groups);
         if lacks_extremes && !difference.is_unknown {
-            difference = self.with_next_extremes((number, &plan.groups), (at, key), &difference)?;
+            let values = self.extremes_after(groups, (at, key), &difference)?;
+            Arc::make_mut(&mut difference).next_extremes = values;
         }
         let needs_row = |shape: &Shape| by_row.contains(&shape.id());
+        let mut is_patched = |shape: &Shape| {
+            let digest = shape.key_of(difference.key()).digest();
+            !needs_row(shape) && self.tester.admits(self.kept, shape.probe, digest)
+        };
+        if self.kept.is_undoing()
+            && are_ranked(&plan.groups)
+            && shapes.iter().any(|shape| is_patched(shape))
+        {
+            let values = self.extremes_after(groups, (self.start(), key), &difference.negated())?;
+            Arc::make_mut(&mut difference).former_extremes = values;
+        }
         if !by_row.is_empty() {
             self.output_row(number, (at, key), needs_row)?;
         }

@@ -11,7 +11,10 @@ use tokio::time::{Instant, sleep};
 use weir_plan::Range;
 
 use super::flights::{Audience, Flight, KeyKind};
-use super::limits::{COMPUTED_AT_ONCE, CROWDED_ATTEMPTS, CROWDED_PAUSE, FLIGHT_BYTES, MAX_FLIGHTS, RECHECK_INTERVAL, RECHECK_REST};
+use super::limits::{
+    COMPUTED_AT_ONCE, CROWDED_ATTEMPTS, CROWDED_PAUSE, FLIGHT_BYTES, MAX_FLIGHTS, RECHECK_INTERVAL,
+    RECHECK_REST,
+};
 use super::messages::{Head, Purpose, Reply, Seek};
 use super::owner::{Computes, Owner};
 use crate::cells::{Basis, CellId, Hole};

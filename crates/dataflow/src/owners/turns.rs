@@ -82,8 +82,9 @@ mod tests {
     async fn play(seconds: &[u64], first_read: usize) -> (Vec<u64>, usize) {
         let (turns, began, begun) = (Turns::default(), Instant::now(), Cell::new(0));
         let compute = async |(nth, &seconds)| {
-            let has_reader =
-                || if nth >= first_read { Either::Left(ready(())) } else { Either::Right(pending()) };
+            let has_reader = || {
+                if nth >= first_read { Either::Left(ready(())) } else { Either::Right(pending()) }
+            };
             let work = || (begun.update(|it| it + 1), sleep(Duration::from_secs(seconds))).1;
             turns.run(((), 2), has_reader, work).await;
             began.elapsed().as_secs()

@@ -27,7 +27,7 @@ pub fn serve(filler: &Arc<Filler>) {
     endpoint.serve(move |help| helper.clone().help(help));
     let hurried = filler.clone();
     endpoint.serve(move |Hurry(table)| {
-        hurried.background.hurry(table);
+        hurried.background.hurry(table, None);
         std::future::ready(())
     });
     let counter = filler.clone();

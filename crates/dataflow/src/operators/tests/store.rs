@@ -7,9 +7,10 @@ use bytes::Bytes;
 use futures::FutureExt;
 use weir_exec::{MemorySnapshot, Page, Snapshot};
 use weir_plan::{Catalog, Lookup, Prefix, Range};
-use weir_types::{Budget, Change, Key, PackedRow, Result, TableId, Value};
+use weir_types::{Budget, Change, PackedRow, Result, TableId, Value};
 
 use super::model::{Database, TABLES};
+use crate::keys::Amended;
 use crate::upquery::Upqueries;
 
 /// So few that the model's small groups outgrow their heads.
@@ -50,7 +51,7 @@ impl Database {
     pub fn extreme(
         &self,
         (upqueries, catalog): (&Arc<Upqueries>, &Arc<Catalog>),
-        (table, nth, key): (TableId, usize, &Key),
+        (table, nth, key): (TableId, usize, &Amended),
     ) -> Option<Value> {
         let mut store = MemorySnapshot::default();
         store.set_catalog(catalog.clone());
@@ -63,7 +64,7 @@ impl Database {
         }
         let (store, budget) = (ShortHeads(store), Budget::new(usize::MAX));
         let upquerier = upqueries.over(catalog, &store, &budget);
-        let found = upquerier.extremes(table, nth, std::slice::from_ref(key), None).now_or_never();
+        let found = upquerier.extremes(table, nth, &[key], None).now_or_never();
         Some(found.expect("nothing waits").unwrap().remove(0).done()?.0)
     }
 }
