@@ -22,6 +22,9 @@ pub struct Admission {
     backoffs: Backoffs,
 }
 
+/// Tells what a shape's heavy keys owe from what its others do.
+const HEAVY: &str = "heavy";
+
 impl Admission {
     /// For some `cells`, whose cache has so many `bytes`.
     pub fn new(cells: Arc<Cells>, bytes: usize) -> Admission {
@@ -51,6 +54,23 @@ impl Admission {
     pub fn open_ahead(&self, range: &Range) -> Option<Hole> {
         let (id, begun) = (CellId::of(range)?, self.cells.live.read().begun.clone());
         Some(Hole::open(&self.cells, self.admit(&id, &begun, u64::MAX)?, id, range.rows).awaited())
+    }
+
+    /// Notes that a heavy key of a `shape` has been followed while it was computed, or else the `loss` at which that was given up.
+    pub fn note_holes(&self, shape: ShapeId, loss: Option<u64>) {
+        self.backoffs.note_dropped(hash_of(&(shape, HEAVY)), loss);
+    }
+
+    /// Whether a heavy key that is known to have this `cost` should not be followed, because such losses are still owed. It then
+    /// counts against those.
+    pub fn backs_off_heavy(&self, range: &Range, cost: u64) -> bool {
+        CellId::of(range).map(|id| hash_of(&(id.shape(), HEAVY))).is_some_and(|hash| {
+            let is_owed = (1..=self.backoffs.owed(hash)).contains(&cost);
+            if is_owed {
+                self.backoffs.pay(hash, cost);
+            }
+            is_owed
+        })
     }
 
     /// What the misses of a `shape` have yet to cost before it is followed again.

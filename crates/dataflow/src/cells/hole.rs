@@ -30,6 +30,7 @@ pub struct Hole {
     pub(crate) wanted: usize,
     pub(crate) backlog: Arc<Backlog>,
     awaited: Option<Arc<AtomicU64>>,
+    unpriced: Option<Arc<()>>,
 }
 
 impl Hole {
@@ -37,7 +38,7 @@ impl Hole {
         let interest = Interest::new(followed, &id.key);
         let begin = || (cells.live.read().begun.position, cells.backlog_budget.lease());
         let backlog = interest.followed.holes.open(&id.key, begin);
-        Hole { interest, id, wanted, backlog, awaited: None }
+        Hole { interest, id, wanted, backlog, awaited: None, unpriced: None }
     }
 
     /// The position after which it has all the changes.
@@ -75,12 +76,14 @@ impl Hole {
                 operator.awaited.store(0, Relaxed);
             }
             self.awaited = Some(operator.awaited.clone());
+            self.unpriced = Some(operator.unpriced.clone());
         }
         self
     }
 
     /// Lets its operator spend as much on the changes to an [awaited](Self::awaited) key as computing that is known to `cost`.
-    pub(crate) fn worth(self, cost: u64) -> Hole {
+    pub(crate) fn worth(mut self, cost: u64) -> Hole {
+        self.unpriced.take_if(|_| cost > 0);
         self.awaited.as_ref().map(|most| most.fetch_max(cost, Relaxed));
         self
     }

@@ -24,7 +24,7 @@ use super::pins::Pin;
 use super::version::{Current, Frontier, Versions};
 use crate::keys::{Family, Filter, Shape, ShapeId};
 use crate::limits::{
-    BASIS_CHECK_INTERVAL, LEAST_PAST_BYTES, MAX_BRIDGES, MAX_DEFAULTS, MAX_PAST_BYTES,
+    BASIS_CHECK_INTERVAL, LEAST_ALLOWANCE, LEAST_PAST_BYTES, MAX_BRIDGES, MAX_DEFAULTS, MAX_PAST_BYTES,
     MERGED_MISS_COST, MISS_COST, PAST_SHARE, PAYING_READS, SHAPE_COST,
 };
 use crate::operators::{Graph, Nodes, Output};
@@ -47,6 +47,8 @@ pub struct Followed {
     shared_cost: AtomicU64,
     /// How many batches in a row have each cost more than all its cells.
     dear_batches: AtomicU64,
+    /// What it has cost since it has been followed only for the sake of open holes.
+    overdraft: AtomicU64,
     /// How far its cells have come. That is no further than its operator.
     frontier: Frontier,
 }
@@ -71,6 +73,7 @@ impl Followed {
             price_of_cells,
             shared_cost,
             dear_batches: 0.into(),
+            overdraft: 0.into(),
             frontier,
         })
     }
@@ -107,7 +110,17 @@ impl Followed {
         let most = if dear > MAX_DEFAULTS.into() { (u32::MAX / 2).into() } else { price };
         let owed = self.unpaid() + cost.min(price);
         self.frontier.charge(cost.min(most) as u32);
-        owed <= price || self.operator.as_ref().is_some_and(|it| it.is_awaited())
+        if owed <= price {
+            self.overdraft.store(0, Relaxed);
+            return true;
+        }
+        let awaited = self.operator.as_ref().filter(|it| it.is_awaited());
+        awaited.is_some_and(|it| self.overdraft.fetch_add(cost, Relaxed) <= it.worth_of_holes())
+    }
+
+    /// What it has cost for the sake of open holes, if it still has some.
+    pub fn loss_on_holes(&self) -> Option<u64> {
+        self.operator.as_ref().filter(|it| it.is_awaited()).map(|_| self.overdraft.load(Relaxed))
     }
 
     /// What of that its reads have yet to pay.
@@ -154,6 +167,8 @@ pub struct Operator {
     pub bridges: Arc<Semaphore>,
     /// Each hole that is open for a slow computation has a clone. It holds the highest known cost of those.
     pub awaited: Arc<AtomicU64>,
+    /// Those whose cost is not known have a clone of this too.
+    pub unpriced: Arc<()>,
 }
 
 /// The primary indexes of all that a table's rows come from. `TRUNCATE` and a bulk load replace one, and change
@@ -202,6 +217,15 @@ impl Operator {
     /// What computing the dearest of those keys is known to cost.
     pub fn awaited_cost(&self) -> u64 {
         if self.is_awaited() { self.awaited.load(Relaxed) } else { 0 }
+    }
+
+    /// What may be spent on following those keys, rather than have each reader compute its own.
+    fn worth_of_holes(&self) -> u64 {
+        let holes = Arc::strong_count(&self.awaited) as u64 - 1;
+        match Arc::strong_count(&self.unpriced) {
+            1 => self.awaited_cost().saturating_mul(holes).saturating_add(LEAST_ALLOWANCE),
+            _ => u64::MAX,
+        }
     }
 
     /// Waits until its cells have reached `position`, or it has been evicted.
@@ -321,6 +345,7 @@ impl Live {
             price_of_cells: 0.into(),
             shared_cost: 0.into(),
             dear_batches: 0.into(),
+            overdraft: 0.into(),
             frontier,
         });
         self.shapes.insert(id, followed.clone());

@@ -3,7 +3,8 @@
 //! A key is charged what its own changes cost: for lookups [before they are made](crate::operators), and for patches
 //! [as they come](crate::cells::Cell::pays). What no key can be charged for, such as working out that a change reaches none,
 //! the keys of a shape owe together. Each read of one pays off its price. Once they owe as much as they all cost, they are all
-//! dropped, and with its last shape an operator goes.
+//! dropped, and with its last shape an operator goes. Heavy keys that are being computed put that off, until the shape has also
+//! cost as much as they do.
 //!
 //! Either way nothing is reckoned but at a change or a read. See `journal/the-rule-of-upkeep.md`.
 
@@ -45,6 +46,9 @@ impl Evictor {
     pub fn charge(&self, shapes: &[Arc<Followed>], cost: u64) {
         for followed in shapes.iter().filter(|_| cost > 0) {
             if !followed.pays(cost.div_ceil(shapes.len() as u64)) {
+                if let Some(loss) = followed.loss_on_holes().filter(|_| followed.is_live()) {
+                    self.admission.note_holes(followed.shape.id(), Some(loss));
+                }
                 self.evict(followed, followed.loss());
             }
         }

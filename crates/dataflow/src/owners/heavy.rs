@@ -5,6 +5,8 @@
 //! A fill that is further back than that begins again, and one that is ahead of both owners waits for them.
 //! The readers of one key at one worker share those changes, and take turns to ask, so one reply serves them all.
 //!
+//! Where gathering those changes has cost more than the keys do, each reader computes its own for a while, and none is followed.
+//!
 //! A flow [pays](crate::funds) for all of this. It first asks only for what the owners have, and does without a key that it cannot afford.
 //!
 //! Only at its owners is a cell worth what computing it has cost. Any other copy saves no more than asking again,
@@ -71,6 +73,12 @@ impl Owners {
         if replayer.is_spent() {
             return Ok(Had::Forgone);
         }
+        if self.admission.backs_off_heavy(range, known_cost()) {
+            let computed = self.compute_if_paid_for(filler, step, range, bill.as_ref()).await;
+            let Some(computed) = computed else { return Ok(Had::Forgone) };
+            let Some(Head { prefix, cost, .. }) = computed? else { return Ok(Had::Failed) };
+            return Ok(Had::Cell(Version { prefix, since: at, dependency: None }, cost));
+        }
         let (_pin, hole) = (self.cells.pin(at), self.admission.open_ahead(range));
         let mut hole = hole.map(|hole| hole.worth(known_cost()));
         // A head from before the hole could not be kept without its changes being replayed.
@@ -97,6 +105,9 @@ impl Owners {
         let (shards, open) = (&self.shards, hole.as_ref());
         let moving = |head| Box::pin(move_head(&replayer, shards, range, head, at, open, asker));
         let moved = OptionFuture::from(head.as_ref().map(moving)).await.flatten();
+        if let Some(hole) = open.filter(|_| moved.is_some() && head.as_ref().is_some_and(|it| it.at != at)) {
+            self.admission.note_holes(hole.id.shape(), None);
+        }
         let mut keep = |head: Head, max_price: u64| {
             self.directory.note_cost(range, head.cost);
             let hole = hole.take_if(|hole| hole.start() <= head.at);
