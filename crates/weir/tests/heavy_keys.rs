@@ -1,6 +1,8 @@
 //! A key that is dear to compute is computed once: for all workers, through timeouts, and through the loss of any one.
 //! A storm of upqueries stays within `--memory`.
 
+#[path = "heavy_keys/extremes.rs"]
+mod extremes;
 #[path = "heavy_keys/owners.rs"]
 mod owners;
 

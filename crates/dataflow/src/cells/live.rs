@@ -24,8 +24,8 @@ use super::pins::Pin;
 use super::version::{Current, Frontier, Versions};
 use crate::keys::{Family, Filter, Shape, ShapeId};
 use crate::limits::{
-    BASIS_CHECK_INTERVAL, LEAST_ALLOWANCE, LEAST_PAST_BYTES, MAX_BRIDGES, MAX_DEFAULTS, MAX_PAST_BYTES,
-    MERGED_MISS_COST, MISS_COST, PAST_SHARE, PAYING_READS, SHAPE_COST,
+    BASIS_CHECK_INTERVAL, LEAST_ALLOWANCE, LEAST_PAST_BYTES, MAX_BRIDGES, MAX_DEFAULTS,
+    MAX_PAST_BYTES, MERGED_MISS_COST, MISS_COST, PAST_SHARE, PAYING_READS, SHAPE_COST,
 };
 use crate::operators::{Graph, Nodes, Output};
 use crate::planted;
@@ -370,6 +370,7 @@ impl Live {
             recent_cost: 0.into(),
             bridges: Arc::new(Semaphore::new(MAX_BRIDGES)),
             awaited: Arc::default(),
+            unpriced: Arc::default(),
         }))
     }
 

@@ -53,7 +53,7 @@ impl Owners {
         least_rows: usize,
         asker: Asker<'_>,
     ) -> Result<Had> {
-        let (bill, known_cost) = (asker.bill_for(range), || self.directory.known_cost(range));
+        let bill = asker.bill_for(range);
         if bill.as_ref().is_some_and(Bill::is_exhausted) {
             return Ok(Had::Forgone);
         }
@@ -69,16 +69,30 @@ impl Owners {
                 return Ok(self.copy_of(range, head));
             }
         }
-        let replayer = Replayer::new(filler).billed_to(bill.as_ref());
-        if replayer.is_spent() {
+        if bill.as_ref().is_some_and(|bill| bill.left() == 0) {
             return Ok(Had::Forgone);
-        }
-        if self.admission.backs_off_heavy(range, known_cost()) {
+        } else if self.admission.backs_off_heavy(range, self.directory.known_cost(range)) {
             let computed = self.compute_if_paid_for(filler, step, range, bill.as_ref()).await;
             let Some(computed) = computed else { return Ok(Had::Forgone) };
             let Some(Head { prefix, cost, .. }) = computed? else { return Ok(Had::Failed) };
             return Ok(Had::Cell(Version { prefix, since: at, dependency: None }, cost));
         }
+        let max_price = if is_owner { u64::MAX } else { HEAVY_COPY_COST };
+        let wanted = Wanted { range, least_rows, at, purpose: Purpose::Read };
+        self.fetch_through_hole(filler, step, (wanted, max_price), silent, (asker, bill)).await
+    }
+
+    /// The same, from any position at which the owners that are not `silent` have it. Its cell is worth at most `max_price`.
+    async fn fetch_through_hole(
+        &self,
+        filler: &Arc<impl Computes>,
+        step: &Arc<Step>,
+        (Wanted { range, least_rows, at, .. }, max_price): (Wanted<'_>, u64),
+        silent: Vec<WorkerId>,
+        (asker, bill): (Asker<'_>, Option<Bill<'_>>),
+    ) -> Result<Had> {
+        let known_cost = || self.directory.known_cost(range);
+        let replayer = Replayer::new(filler).billed_to(bill.as_ref());
         let (_pin, hole) = (self.cells.pin(at), self.admission.open_ahead(range));
         let mut hole = hole.map(|hole| hole.worth(known_cost()));
         // A head from before the hole could not be kept without its changes being replayed.
@@ -105,7 +119,9 @@ impl Owners {
         let (shards, open) = (&self.shards, hole.as_ref());
         let moving = |head| Box::pin(move_head(&replayer, shards, range, head, at, open, asker));
         let moved = OptionFuture::from(head.as_ref().map(moving)).await.flatten();
-        if let Some(hole) = open.filter(|_| moved.is_some() && head.as_ref().is_some_and(|it| it.at != at)) {
+        if let Some(hole) =
+            open.filter(|_| moved.is_some() && head.as_ref().is_some_and(|it| it.at != at))
+        {
             self.admission.note_holes(hole.id.shape(), None);
         }
         let mut keep = |head: Head, max_price: u64| {
@@ -117,7 +133,6 @@ impl Owners {
         };
         let has_come = head.is_some();
         if let Some(head) = head {
-            let max_price = if is_owner { u64::MAX } else { HEAVY_COPY_COST };
             // To be taken back and forth would shorten a head.
             if let Some(prefix) = moved.clone().filter(|it| head.at <= at || head.prefix == *it) {
                 keep(Head { prefix, at, cost: head.cost }, max_price);
