@@ -412,6 +412,27 @@ mod tests {
         assert!(last.now_or_never().is_none() && !scheduler.is_excess(QUIET, Claim::Wait, || 0));
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn an_overload_that_is_spread_over_many_views_is_refused() {
+        // With no thread, it has only the rounds that it is given here.
+        let (scheduler, mut turns, mut views) = (Scheduler::start(0), Vec::new(), (2..66).cycle());
+        let first_refusal = async {
+            loop {
+                for view in views.by_ref().take(2).map(|it| ReaderId(10 + it)) {
+                    if scheduler.is_excess(view, Claim::Weak, || 0) {
+                        return view;
+                    }
+                    turns.push(scheduler.ask(Work::Fill(view), ROUND_FUEL));
+                }
+                scheduler.queue.lock().round();
+                tokio::time::advance(Duration::from_millis(1)).await;
+            }
+        };
+        let view = timeout(Duration::from_secs(3), first_refusal).await.expect("none is refused");
+        assert!(!scheduler.is_excess(view, Claim::Wait, || 0));
+        assert!(!scheduler.is_excess(QUIET, Claim::Weak, || 0));
+    }
+
     impl Waiter for i32 {
         fn has_left(&self) -> bool {
             false
