@@ -174,6 +174,21 @@ pub(crate) struct Bounds {
     pub most: Option<(Expr, bool)>,
 }
 
+impl Bounds {
+    /// Whether a read that comes to the greatest values first, if it `is_descending`, must pass others before those within them.
+    pub fn have_start(&self, is_descending: bool) -> bool {
+        if is_descending { self.most.is_some() } else { self.least.is_some() }
+    }
+}
+
+impl Scan {
+    /// Whether its bounds begin somewhere after the first rows of its key.
+    pub fn has_start(&self) -> bool {
+        let is_descending = || self.order.columns[self.access.key.len()].descending != self.reverse;
+        self.bounds.as_ref().is_some_and(|bounds| bounds.have_start(is_descending()))
+    }
+}
+
 /// Reads an index in no order, and has the store filter, project and reduce its rows.
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Pushdown {

@@ -279,6 +279,32 @@ fn a_new_view_has_its_heavy_keys_ready_when_its_statement_returns() {
 }
 
 #[test]
+fn the_groups_that_pass_a_threshold_are_prepared_and_kept() {
+    let (cluster, mut client) = start_small(
+        1,
+        "CREATE TABLE taggings (id int PRIMARY KEY, tag int NOT NULL, tagger int NOT NULL);
+         INSERT INTO taggings SELECT n, 0, n FROM generate_series(1, 70000) n;
+         INSERT INTO taggings VALUES (-1, 0, 7), (-2, 0, 7), (-3, 0, 8);
+         SET weir.prepare_views = on;
+         CREATE MATERIALIZED VIEW curators WITH (key = 'tag') AS
+             SELECT tag, tagger, count(*) AS added FROM taggings GROUP BY tag, tagger HAVING count(*) > 1",
+    );
+    let [computed, rows] = cost(&cluster, [COMPUTED, ROWS_READ], || {
+        for (tagger, end) in [(9, "ORDER BY added DESC, tagger LIMIT 5"), (10, "")] {
+            let write = format!("INSERT INTO taggings VALUES (-{tagger}, 0, {tagger})");
+            client.batch_execute(&write).unwrap();
+            let read = format!("SELECT tagger::int FROM curators WHERE tag = 0 {end}");
+            let mut taggers = Vec::from_iter(
+                client.query(&read, &[]).unwrap().iter().map(|row| row.get::<_, i32>(0)),
+            );
+            taggers.sort_unstable();
+            assert_eq!(taggers, Vec::from_iter(7..=tagger));
+        }
+    });
+    assert!(computed == 0 && rows < 10_000, "{computed} keys were computed, from {rows} rows");
+}
+
+#[test]
 fn the_totals_of_a_whole_table_are_computed_once_however_many_workers_read_them() {
     const ROWS: u64 = 100_000;
     const TOPICS: u64 = 100;

@@ -189,9 +189,7 @@ impl Reading {
                 return Ok(false);
             }
             // Only a cached answer gains by a head, which may be far from the first row that is wanted.
-            let is_descending = edges.0[0].descending != scan.reverse;
-            let start = if is_descending { &bounds.most } else { &bounds.least };
-            if start.is_some() && run.scope.is_some() && !scan.access.is_virtual {
+            if scan.has_start() && run.scope.is_some() && !scan.access.is_virtual {
                 self.range.bounds = self.span.clone();
             }
         }

@@ -416,6 +416,13 @@ impl Planner<'_> {
         cost *= if turns.is_empty() { 1.0 } else { 1.05 };
         // Other things being equal, no new index is made.
         cost *= if self.advisor.as_ref().is_some_and(|a| a.has_made(index.id)) { 1.1 } else { 1.0 };
+        if ordered == 0 {
+            // Only the ends of a materialization's key are kept. Any other part of it is computed for each miss.
+            let is_at_end = |it: &Bounds| {
+                it.have_start(rest[0].descending) && !it.have_start(!rest[0].descending)
+            };
+            reverse = !self.catalog.is_on_disk(&index) && bounds.as_ref().is_some_and(is_at_end);
+        }
         let ties = [true, false].map(|is_start| edge_among_ties(request.tests, rest, is_start));
         Fit {
             index,
@@ -424,7 +431,7 @@ impl Planner<'_> {
             ranged: has_edge.then(|| rest[0].column),
             ties,
             ordered,
-            reverse: reverse && ordered > 0,
+            reverse,
             turns,
             is_single,
             seems_single,

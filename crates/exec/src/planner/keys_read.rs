@@ -31,7 +31,7 @@ pub fn keys_read(view: &View, reader: &Reader, catalog: &Catalog) -> Result<Vec<
         };
         let key = access.key.iter().map(|(value, _)| value.as_literal().cloned()).collect();
         let (index, reverse, rows) = (access.index, scan.reverse, Some(scan.first_rows));
-        scan.bounds.is_none().then_some(KeysRead { index, key, reverse, rows })
+        (!scan.has_start()).then_some(KeysRead { index, key, reverse, rows })
     };
     let of_read = |read: Plan| {
         let compiled = panics::contain(|| Planner::new(catalog, None).compile(read, &[]))?;
