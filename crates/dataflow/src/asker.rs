@@ -33,8 +33,8 @@ impl<'a> Asker<'a> {
 
     /// Where to charge the heavy work for `range`, unless that may cost anything.
     pub(crate) fn bill_for(self, range: &Range) -> Option<Bill<'a>> {
-        let Asker::Flow(Funds { by_range, shared, .. }) = self else { return None };
-        Some(by_range.get(range).unwrap_or(shared).bill())
+        let Asker::Flow(funds) = self else { return None };
+        Some(funds.budget_for(range).bill())
     }
 
     /// Counts the `cost` of a light upquery. Fails if that leaves nothing.

@@ -3,7 +3,7 @@
 //! A light upquery has a known bound, so many are made at once. *Heavy work* has none: computing a heavy key, replaying one's
 //! changes, or scanning for an extreme. It is charged at its real cost to a [`HeavyBudget`], which starts at the cost of computing
 //! again the keys that need the lookup. Replays are charged as they go. The rest is done one piece at a time, so a budget is
-//! overdrawn by at most one piece, and by none whose cost was known.
+//! overdrawn by at most one piece, and by none whose cost was known. Light upqueries are charged to it too, once they are done.
 //!
 //! To refuse work costs those keys their cells, and never an answer.
 
@@ -48,6 +48,25 @@ pub enum HeavyWork {
 pub struct Bill<'a> {
     budget: &'a HeavyBudget,
     total: AtomicU64,
+}
+
+impl Funds {
+    /// The budget that pays for `range`.
+    pub fn budget_for(&self, range: &Range) -> &HeavyBudget {
+        self.by_range.get(range).unwrap_or(&self.shared)
+    }
+
+    /// Spends each budget at once that could not pay for its own of some `ranges`, if each had this `cost`.
+    pub fn foresee(&self, ranges: &[Range], cost: u64) {
+        let mut bills = HashMap::<_, u64>::default();
+        for budget in ranges.iter().map(|range| self.budget_for(range)) {
+            let bill = bills.entry(std::ptr::from_ref(budget)).or_default();
+            *bill = bill.saturating_add(cost);
+            if *bill > budget.left.load(Relaxed) {
+                budget.left.store(0, Relaxed);
+            }
+        }
+    }
 }
 
 impl HeavyBudget {
@@ -110,4 +129,14 @@ async fn work_that_is_asked_for_at_once_overdraws_a_budget_by_one_piece_at_most(
     assert_eq!(pieces_done(0, Some(300)).await, 4);
     assert_eq!(pieces_done(300, Some(300)).await, 3);
     assert_eq!(pieces_done(0, None).await, 1);
+}
+
+#[test]
+fn only_a_budget_that_could_not_pay_for_all_its_ranges_is_spent_beforehand() {
+    let ranges =
+        [0, 1, 2, 3].map(|rows| Range::head(weir_types::IndexId(1), weir_types::Key::EMPTY, rows));
+    let by_range = HashMap::from_iter([(ranges[0].clone(), HeavyBudget::of(100))]);
+    let funds = Funds { light: Arc::default(), by_range, shared: HeavyBudget::of(250) };
+    funds.foresee(&ranges, 100);
+    assert_eq!([0, 1].map(|nth| funds.budget_for(&ranges[nth]).bill().left()), [100, 0]);
 }

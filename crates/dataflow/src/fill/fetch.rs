@@ -170,7 +170,10 @@ impl Filler {
         for (nth, outcome) in outcomes.iter().enumerate() {
             match outcome {
                 // What has been computed is worth having, whatever it cost.
-                Outcome::Done { cost, .. } => _ = asker.spend(*cost),
+                Outcome::Done { cost, .. } => {
+                    _ = asker.spend(*cost);
+                    asker.bill_for(&placed[nth].1).inspect(|it| it.charge(*cost));
+                }
                 Outcome::Heavy => {
                     let (place, range) = &placed[nth];
                     // It has been tried as a light key.

@@ -75,6 +75,14 @@ async fn answer_questions(
                 let light = facts.iter().filter(|it| is_light(it)).count();
                 at_once = LOOKUP_BATCH.min(at_once + LOOKUP_BATCH_GROWTH * light);
                 answers.extend(facts);
+                // One dear upquery says little of the others, so they are judged by the cheapest of several.
+                let least = || answers.iter().map(|(_, cost)| cost.unwrap_or(0)).min();
+                if light == 0
+                    && answers.len() as u64 >= TRIED_UPQUERIES
+                    && let Some(least) = least().filter(|it| *it > filler.tuning.max_light_cost())
+                {
+                    funds.foresee(&ranges_of(&questions[answers.len()..]), least);
+                }
             }
             Err(error) if attempts < max_attempts && is_passing(error.code) => {
                 attempts += 1;

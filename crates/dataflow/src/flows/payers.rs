@@ -1,4 +1,4 @@
-//! Chooses the [budget](HeavyBudget) for the heavy work of each of a flow's lookups.
+//! Chooses the [budget](HeavyBudget) for the upqueries of each of a flow's lookups.
 //!
 //! A lookup for one cell may cost what that cell has left of its upkeep. The others of one materialization may together cost what
 //! computing the cells that need them would. So a costly view takes nothing from its neighbours.
@@ -10,6 +10,7 @@ use weir_types::{HashMap, TableId};
 
 use super::lookups::Kind;
 use crate::funds::{Funds, HeavyBudget};
+use crate::limits::LOOKUP_ALLOWANCE_FACTOR;
 use crate::operators::{Flow, Kept, Question};
 
 /// The budgets of one flow.
@@ -24,7 +25,7 @@ pub struct Payers {
 enum Payer {
     /// One cell, by the number of its account.
     Cell(usize),
-    /// The operators that read a materialization. Its own cells are left out, since each lookup of a row would make one more.
+    /// The operators that read a materialization. Its own cells count only if there is none, since each lookup of a row would make one more.
     Above(TableId),
     /// Those, and its own operator.
     From(TableId),
@@ -52,12 +53,16 @@ impl Payers {
             let above = flow.outputs_above(table).into_iter();
             let worth = above.map(|it| kept.worth(it).max(kept.awaited_cost(it)));
             let most = worth.fold(own.max(kept.awaited_cost(table)), u64::max);
-            most.saturating_add(flow.allowed_cost())
+            // A private flow has no cells, and its allowance is for all its work but the lookups.
+            let factor = if kept.is_private() { LOOKUP_ALLOWANCE_FACTOR } else { 1 };
+            most.saturating_add(flow.allowed_cost().saturating_mul(factor))
         };
         let shared = match kind {
             Kind::OnDisk(_) | Kind::Stretches | Kind::CheapRows(_) => HeavyBudget::of(0),
             Kind::Rows(table) | Kind::Lists(table, _) | Kind::Spans(table, ..) => {
-                budget(Payer::Above(table), &|| price(table, 0))
+                let own =
+                    || if flow.outputs_above(table).is_empty() { kept.worth(table) } else { 0 };
+                budget(Payer::Above(table), &|| price(table, own()))
             }
             Kind::Referrers(table, ..) | Kind::Extremes(table, ..) => {
                 budget(Payer::From(table), &|| price(table, kept.worth(table)))
