@@ -8,8 +8,8 @@
 
 **Cause.** The outer operator looked up each inner group that the write touched. No index led to those, so each was a scan: first as a light upquery, and then at its owner. All were asked for before any was charged. Looking for a group's next `min` or `max` had no bound at all.
 
-**Fix.** Upqueries begin a few at a time, and [heavy work is paid for](../paying-for-heavy-lookups.md) one piece at a time, until it has cost what the keys above it are worth. Those are then evicted.
+**Fix.** Upqueries begin a few at a time, and [heavy work is paid for](../paying-for-heavy-lookups.md) one piece at a time, until it has cost what the keys above it are worth. Those are then evicted, even while readers wait for them.
 
-**Cost.** As for [25.1](25.1-ranking-stuck-after-a-burst.md). Such a view is computed again after most writes, since that is the cheaper way.
+**Cost.** As for [25.1](25.1-ranking-stuck-after-a-burst.md). Such a view is computed again after most writes, since that is the cheaper way. While its readers compute their own keys, workers do not share that work.
 
-**Test.** `a_write_that_reaches_many_heavy_groups_costs_a_few_computings_of_the_view` in `crates/weir/tests/upkeep/heavy.rs`, and the test in `crates/dataflow/src/funds.rs`.
+**Test.** `a_write_that_reaches_many_heavy_groups_costs_a_few_computings_of_the_view` in `crates/weir/tests/upkeep/heavy.rs`, and the tests in `funds.rs` and `follow/eviction.rs` of `crates/dataflow/src`.

@@ -98,3 +98,42 @@ impl Evictor {
         section.len() as u32
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use weir_cluster::ClusterState;
+    use weir_log::Step;
+    use weir_plan::Range;
+    use weir_types::{Budget, Key, Position};
+
+    use super::*;
+    use crate::limits::{LEAST_ALLOWANCE, MAX_HEAD_BYTES};
+    use crate::operators::tests::model;
+    use crate::tuning::Tuning;
+
+    /// How many of 100 costly batches are followed for the sake of an open hole whose key has a `known_cost`, and how many of
+    /// its readers then compute it for themselves.
+    fn follow_hole(known_cost: u64) -> (usize, usize) {
+        let mut state = ClusterState::default();
+        state.catalog = model::catalog(true);
+        let table = state.catalog.stored_tables().filter(|it| it.derivation.is_some()).last();
+        let range = Range::head(table.unwrap().primary, Key::EMPTY, 10);
+        let step = Step { position: Position(5), entry: Default::default(), state: state.into() };
+        let (bytes, tuning) =
+            (1 << 20, Tuning { max_head_bytes: MAX_HEAD_BYTES, is_churned: false });
+        let cells = Arc::new(Cells::new(step.into(), bytes, Budget::new(bytes), tuning));
+        let admission = Arc::new(Admission::new(cells.clone(), bytes));
+        let evictor = Evictor::new(&Host::real(), cells, admission.clone());
+        let hole = admission.open_ahead(&range).unwrap().worth(known_cost);
+        let shapes = [hole.interest.followed.clone()];
+        let is_followed = |_: &_| (evictor.charge(&shapes, LEAST_ALLOWANCE), shapes[0].is_live()).1;
+        let batches = (0..100).take_while(is_followed).count();
+        (batches, (0..100).take_while(|_| admission.backs_off_heavy(&range, known_cost)).count())
+    }
+
+    #[tokio::test]
+    async fn a_key_that_is_being_computed_is_followed_for_about_what_it_is_known_to_cost() {
+        assert_eq!(follow_hole(10 * LEAST_ALLOWANCE), (13, 1));
+        assert_eq!(follow_hole(0), (100, 0));
+    }
+}
