@@ -179,6 +179,12 @@ impl Bounds {
     pub fn have_start(&self, is_descending: bool) -> bool {
         if is_descending { self.most.is_some() } else { self.least.is_some() }
     }
+
+    /// Whether such a read has a constant start, and no end.
+    pub fn are_threshold(&self, is_descending: bool) -> bool {
+        let is_fixed = self.least.iter().chain(&self.most).all(|(it, _)| it.as_literal().is_some());
+        is_fixed && self.have_start(is_descending) && !self.have_start(!is_descending)
+    }
 }
 
 impl Scan {

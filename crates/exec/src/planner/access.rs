@@ -417,13 +417,9 @@ impl Planner<'_> {
         // Other things being equal, no new index is made.
         cost *= if self.advisor.as_ref().is_some_and(|a| a.has_made(index.id)) { 1.1 } else { 1.0 };
         if ordered == 0 {
-            // Only the ends of a materialization's key are kept, so the groups past a threshold are read from their end.
-            let is_at_end = |it: &Bounds| {
-                let is_fixed =
-                    it.least.iter().chain(&it.most).all(|(it, _)| it.as_literal().is_some());
-                is_fixed && it.have_start(rest[0].descending) && !it.have_start(!rest[0].descending)
-            };
-            reverse = !self.catalog.is_on_disk(&index) && bounds.as_ref().is_some_and(is_at_end);
+            // Only the ends of a materialization's key are kept, so it is read from the one that passes.
+            reverse = !self.catalog.is_on_disk(&index)
+                && bounds.as_ref().is_some_and(|it| it.are_threshold(rest[0].descending));
         }
         let ties = [true, false].map(|is_start| edge_among_ties(request.tests, rest, is_start));
         Fit {
