@@ -8,7 +8,7 @@
 
 **Cause.** To open a store takes a little room, and the worker waited for that before it spoke. Voters that have rebooted wait for every worker.
 
-**Fix.** It reads its store's records without writing, and speaks for the store: it tells the voters how far that has come, and gives them its copy of the log (`store/src/standby.rs`). The leader hears that it is down and full. Once there is room it starts over.
+**Fix.** It reads its store's records without writing, and speaks for the store: it tells the voters how far that has come, and gives them its copy of the log (`store/src/standby.rs`). The leader hears that it is down and full. Once there is room it starts over. A store also [holds the room to open it](new-full-store-never-opened.md), so this is seldom needed.
 
 **Cost.** None.
 

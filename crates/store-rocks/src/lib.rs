@@ -22,6 +22,7 @@ mod obsolete;
 mod options;
 mod parcel;
 mod read_only;
+mod room_to_open;
 mod scratch;
 mod slices;
 mod ticks;
@@ -107,7 +108,14 @@ impl RocksEngine {
         options.set_compaction_filter_factory(compactions.clone());
         let max_batch_bytes = sizes.memtable_bytes.clamp(4 * MIB, 16 * MIB) as usize;
         let flush_bytes = sizes.memtable_bytes + max_batch_bytes as u64;
-        let generations = Arc::new(Generations::open(root, options.clone(), flush_bytes)?);
+        let open = || Generations::open(root.clone(), options.clone(), flush_bytes);
+        let generations = Arc::new(match open() {
+            Err(error @ EngineError::Full(_)) if room_to_open::release(&root) => {
+                tracing::warn!(%error, "opening the store in the room that was kept for that");
+                open()?
+            }
+            opened => opened?,
+        });
         let large_value_bytes = memtable_bytes(memory_bytes) as usize / 2;
         let stored_bytes = generations.current().property(properties::LIVE_SST_FILES_SIZE).into();
         Ok(Self {

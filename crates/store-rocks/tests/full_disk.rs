@@ -296,3 +296,19 @@ fn a_store_is_closed_without_a_flush() {
     open().snapshot().scan(&[1], &[1], &mut note).unwrap();
     assert_eq!(found, 0);
 }
+
+#[test]
+fn a_store_opens_again_and_again_on_a_disk_with_nothing_free() {
+    let Some(disk) = SmallDisk::mount() else { return };
+    let keys = Keys::from_iter((0..100).map(ascending));
+    disk.with_engine(|engine| {
+        apply(engine, &keys, Some(100), false);
+        engine.flush().unwrap();
+    });
+    let mut other = std::fs::File::create(disk.0.path().join("other")).unwrap();
+    for _ in 0..3 {
+        std::io::copy(&mut std::io::repeat(1), &mut other).unwrap_err();
+        let engine = RocksEngine::open_if_room(disk.0.path().join("store"), 512 * MIB).unwrap();
+        assert!(engine.snapshot().get(&ascending(99)).unwrap().is_some());
+    }
+}

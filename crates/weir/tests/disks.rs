@@ -140,6 +140,7 @@ fn a_worker_that_is_too_full_to_open_its_store_does_not_keep_the_log_down() {
     cluster.workers[0].connect().unwrap().batch_execute(&insert(1, 5)).unwrap();
     cluster.wait_healthy().unwrap();
     cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|it| it.power_off().unwrap());
+    fs::remove_file(disks[0].0.join("store/1/room-to-open")).unwrap();
     disks[0].fill();
     cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|it| it.start().unwrap());
     let again = insert(6, 10) + " ON CONFLICT DO NOTHING";

@@ -10,7 +10,7 @@ use weir_store::engine::Space;
 
 use super::Generations;
 use crate::ballast::LAST_RESORT_BYTES;
-use crate::{MIB, end_of};
+use crate::{MIB, end_of, room_to_open};
 
 /// New rows leave a fiftieth of the disk free, within these bounds, for deletions and compactions.
 /// But never more than an eighth.
@@ -75,9 +75,14 @@ impl Generations {
     /// Has the ballast cover what is yet to be flushed, and some of the reserve. What has been released is
     /// taken back only once the disk is no longer full.
     pub fn hold_room(&self) {
+        let current = self.current();
+        room_to_open::hold(
+            &current.directory.path,
+            current.property(properties::LIVE_SST_FILES_SIZE),
+        );
         let usage = self.usage().filter(|usage| usage.spare > usage.reserve && !self.is_full());
         let Some(Usage { free, held_reserve, .. }) = usage else { return };
-        let (wanted, current) = (self.bytes_in_memory() + held_reserve, self.current());
+        let wanted = self.bytes_in_memory() + held_reserve;
         let jobs = [properties::NUM_RUNNING_FLUSHES, properties::NUM_RUNNING_COMPACTIONS];
         // One of those may have just been given the room.
         if free >= 3 * wanted || jobs.iter().all(|jobs| current.property(jobs) == 0) {
