@@ -18,7 +18,7 @@ pub const FLUSHING: Millis = 16_000;
 /// A copy of the log has synced an entry within this time.
 pub const SYNCING: Millis = 300;
 /// The log is trimmed past a position within this time, if most replicas have saved that.
-const TRIMMING: Millis = 60_000;
+pub const TRIMMING: Millis = 60_000;
 pub const LAST_WRITES: &str = "the last writes may be on no";
 /// A flush can take in an entry just before a crash, and before any copy has it. The voters then know of the loss.
 pub const UNEVEN: &str = "not every shard has come as far";
@@ -126,7 +126,7 @@ pub fn await_leader(world: &mut World) -> Result<()> {
     })
 }
 
-fn force(world: &mut World) {
+pub fn force(world: &mut World) {
     for voter in world.voters() {
         let endpoint = world.endpoint.clone();
         world

@@ -243,6 +243,8 @@ pub enum Scene {
     NoRoomForCopies,
     /// Holders that hang, or that the leader cannot reach, delay a write no longer than a dead worker does.
     FailingHolders,
+    /// A log that is forced past copies which no store can reach keeps its workers.
+    CopiesBeyondTheStores,
 }
 
 impl Scene {
@@ -387,6 +389,7 @@ impl Scene {
             Scene::LastWriteIsHeld => holders::last_write_is_held(world),
             Scene::HolderLosesItsCopy => holders::holder_loses_its_copy(world),
             Scene::NoRoomForCopies => holders::no_room_for_copies(world),
+            Scene::CopiesBeyondTheStores => holders::copies_beyond_the_stores(world),
             Scene::FailingHolders => holders::failing_holders(world),
             Scene::GivenUpCopy => log_copies::given_up_copy(world),
             Scene::GapInCopies => log_copies::gap(world),

@@ -100,9 +100,13 @@ fn a_sample_loses_no_write_with_the_voters_log() {
 
 #[test]
 fn no_write_is_lost_that_a_client_has_been_told_of_when_the_voters_go_back() {
-    for scene in
-        ["last-write-is-held", "holder-loses-its-copy", "no-room-for-copies", "failing-holders"]
-    {
+    for scene in [
+        "last-write-is-held",
+        "holder-loses-its-copy",
+        "no-room-for-copies",
+        "failing-holders",
+        "copies-beyond-the-stores",
+    ] {
         simulate(&["0..2", "--scene", scene]);
     }
     simulate(&["0..4", "--faults", "lose-power-and-roll-back,crash,isolate,slow-a-disk"]);

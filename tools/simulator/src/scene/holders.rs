@@ -12,8 +12,8 @@ use crate::faults::leader;
 use crate::network::{Millis, Name};
 use crate::node::Disk;
 use crate::rollback::{
-    LAST_WRITES, SYNCING, UNEVEN, back_up, expect_wait, has_only, insert_through, insertion,
-    restore,
+    FLUSHING, LAST_WRITES, SYNCING, TRIMMING, UNEVEN, back_up, expect_wait, force, has_only,
+    insert_through, insertion, restore,
 };
 use crate::sql;
 use crate::world::World;
@@ -99,6 +99,29 @@ pub fn no_room_for_copies(world: &mut World) -> Result<String> {
     await_health(world)?;
     insert_through(world, 0, 3)?;
     expect_everywhere(world, &[1, 3]).map(|()| "the voters waited for their own disks".to_owned())
+}
+
+/// Only the copies have the last write, and they start after all the stores, as when they have been shortened.
+pub fn copies_beyond_the_stores(world: &mut World) -> Result<String> {
+    let (holders, _) = cast(world)?;
+    insert_through(world, 0, 1)?;
+    world.run_for(FLUSHING);
+    let mut old = back_up(world, world.nodes.keys().copied().collect());
+    world.run_for(TRIMMING);
+    insert_through(world, 0, 2)?;
+    lose_all_power(world);
+    for (name, disk) in &mut old {
+        if let (Name::Worker(worker), Disk::Store(_, copy)) = (name, disk) {
+            *copy = copy_of(world, *worker);
+        }
+    }
+    restore(world, old);
+    expect_wait(world, &[UNEVEN])?;
+    force(world);
+    expect_everywhere(world, &[1])?;
+    let are_kept = holders.iter().all(|&it| copy_of(world, it).logs_set_aside().len() == 1);
+    ensure!(are_kept, "a copy with the last write is gone");
+    Ok("the stores went on, and the copies were set aside".to_owned())
 }
 
 /// How long it takes to write `batch`.
