@@ -59,3 +59,16 @@ So **on a machine with no idle time a backfill takes three times as long,** and 
 
 With no clients the budget held nothing back: one of twelve real workers never waited for it while the site was loaded. But that worker was still about half idle while the views were created, for which the budget is no cure. Every scan goes at the pace of its slowest worker, and each worker sorts one scan's pages on one thread. Which of those matters more has not been measured.
 Before parcels landed at the bottom, compactions took about three cores of a worker of seven in that phase, which is all the threads that RocksDB has for them.
+
+On twelve machines of five cores, at 185,000 reads a second, which was 70% of their peak, a worker was destroyed. That build also had parcels that land at the bottom and other changes, so this is not the budget's gain by itself. The figures are of one run, in cores, as the mean of the eleven workers and the worst.
+
+| Seconds from the start of the copies | Idle | Copies | Compactions | Reads a second, on average |
+|---|--:|--:|--:|--:|
+| Calm | 0.92; 0.44 | 0 | 0.12; 0.34 | 15,300 on each of twelve |
+| 0 to 30 | 0.73; 0.50 | 0.28; 0.49 | 0.12; 0.25 | 16,700 |
+| 30 to 60 | 0.58; 0.45 | 0.36; 0.47 | 0.15; 0.37 | 16,800 |
+| 60 to 90 | 0.61; 0.35 | 0.41; 0.49 | 0.22; 0.40 | 16,800 |
+| 90 to 120 | 0.58; 0.42 | 0.35; 0.45 | 0.38; 0.53 | 16,800 |
+| 120 to 150 | 0.60; 0.38 | 0.19; 0.50 | 0.45; 0.70 | 17,500 |
+
+So the offered rate was served throughout, about an eighth of each machine stayed idle, and no worker's compactions passed 0.7 cores, where they had taken two. The share was 6 to 13% on average, so copies ran mostly on their floor of half a core. That floor is what sets the time of a rebuild at this load.
