@@ -53,6 +53,22 @@ A copy that starts beyond its own store no longer makes that worker diverge afte
 
 ## What it costs
 
+Three voters, four workers and `pgbench` shared three cores and one disk, in a test build, on a machine with three times as many busy threads as cores. So the times are long and noisy, and only the differences say anything.
+One binary took turns with the rule and without, three times each, for 5 s of single-row inserts. It was kept off by a third voter of release 0.4. That voter was killed first on both sides. These are medians, with the range of p50.
+
+| Clients | Rule | Writes/s | p50, ms | p99, ms | Voters' µs a write | Workers' µs a write |
+|---|---|--:|--:|--:|--:|--:|
+| 1 | off | 215 | 4.2 (2.6 to 4.4) | 10.0 | 2,134 | 2,377 |
+| | on | 153 | 6.0 (5.4 to 6.6) | 12.9 | 2,595 | 3,578 |
+| 32, at a fixed rate | off | 1,515 | 12.5 (7.2 to 13.7) | 26.1 | 339 | 418 |
+| | on | 1,487 | 13.1 (13.1 to 17.0) | 30.3 | 348 | 530 |
+| 64 | off | 4,069 | 15.3 (13.0 to 16.5) | 24.8 | 91 | 182 |
+| | on | 3,899 | 15.7 (13.8 to 17.3) | 26.5 | 95 | 202 |
+
+The cost is for each entry, about 0.4 ms of processor time at each holder here, and so shrinks as entries fill. A lone client waits about 45% longer.
+Two earlier pairs, when the machine was slower still, were worse: 64 clients made 2,743 and 2,644 writes a second against 3,960 and 3,182, and p99 at the fixed rate was 58 and 98 ms against 39 and 45.
+The cost at 50,000 writes a second has not been measured.
+
 In the simulator (`simulate 0..3 --scene failing-holders`), for a connection and one write:
 
 | | ms |

@@ -12,4 +12,4 @@
 
 **Cost.** One more round trip and fsync for each write, and three more fsyncs for each entry: see [the measurements](../holders.md#what-it-costs). Writes wait while no worker's disk answers, and rows are refused while none can be written.
 
-**Test.** `crates/weir/tests/disks/last_writes.rs`. In the simulator, the fault `lose-power-and-roll-back` and the scenes `last-write-is-held`, `holder-loses-its-copy`, `no-room-for-copies` and `failing-holders`, with four planted bugs.
+**Test.** `crates/weir/tests/disks/last_writes.rs`. In the simulator, the fault `lose-power-and-roll-back` and the scenes `last-write-is-held`, `holder-loses-its-copy`, `no-room-for-copies`, `failing-holders` and `copies-beyond-the-stores`, with four planted bugs.
