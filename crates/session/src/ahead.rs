@@ -58,6 +58,8 @@ pub(super) struct ReadsAhead {
     roll_call: Option<Pin<Box<Sleep>>>,
     /// Whether one has met with trouble since the last time. The others may share it.
     has_trouble: bool,
+    /// Whether any has ever been started behind another. If so, more are likely to follow the first in line.
+    has_pipelined: bool,
 }
 
 struct Started {
@@ -113,6 +115,7 @@ impl Session {
         let Some((query, floor)) = wanted else { return false };
         let has_room = self.enqueue(query, params, is_alone);
         if has_room {
+            self.ahead.has_pipelined = true;
             let may_go_back = is_alone && self.settings.current.consistency == Consistency::Bounded;
             let floor = if may_go_back { floor } else { floor.max(self.ahead.expected) };
             self.ahead.start(self.ahead.queue.len() - 1, self.worker.views(), floor);
@@ -339,7 +342,7 @@ impl ReadsAhead {
 
     /// Keeps the answer of the read at `index`, which has `begun`, or has it wait.
     fn go_on(&mut self, index: usize, begun: Begun, views: &Views, floor: Position) {
-        let wait = match begun {
+        let mut wait = match begun {
             Ok(outcome) => {
                 self.expected = outcome.iter().fold(self.expected, |at, it| at.max(it.since));
                 self.queue[index]._behind = views.waits().begin(Stage::Behind);
@@ -347,6 +350,10 @@ impl ReadsAhead {
             }
             Err(wait) => wait,
         };
+        // The reads of a batch share a position, which must suit those that hit here too.
+        if self.has_pipelined && self.queue[index].is_alone {
+            views.set_back(&mut wait, floor);
+        }
         self.expected = self.expected.max(wait.position());
         let Started { query, params, state, is_alone, .. } = &mut self.queue[index];
         // An answer from a home that is behind might share no position with the rest of its batch.

@@ -107,6 +107,15 @@ impl Views {
         }
     }
 
+    /// Has a read that is to go to its home be answered a little earlier, if its `floor` allows. Its position is the floor
+    /// of the reads behind it in a pipeline, and their homes then seldom have to wait for that.
+    pub fn set_back(&self, wait: &mut Wait, floor: Position) {
+        if let Cause::Home(route, _) = &mut wait.cause {
+            self.set_route_back(route, floor);
+            wait.position = route.ceiling();
+        }
+    }
+
     /// Sends a read to its home, if that is what it waits for.
     pub fn send_off(
         &self,

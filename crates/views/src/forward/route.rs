@@ -8,7 +8,7 @@ use weir_cluster::{ClusterState, Placement, WorkerId};
 use weir_types::{Key, PackedRows, Position, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::home::limits::MAX_REPLY_BYTES;
+use crate::home::limits::{MAX_REPLY_BYTES, MAX_SET_BACK_MICROS, SET_BACK_ENTRIES};
 use crate::home::{FORWARD_FUEL, MAX_PARAMS_BYTES, Slot};
 use crate::keeping::Keeping;
 use crate::parts::Views;
@@ -20,7 +20,7 @@ type Read<'a> = (&'a Arc<ViewQuery>, &'a [Value], Position);
 /// Where a read is to be forwarded.
 pub struct Route {
     pub(super) home: WorkerId,
-    /// Where it would have been filled here, with the time and the state there. That has the query's catalog.
+    /// Where it would have been filled here, unless it was [set back](Views::set_route_back), with the time and the state there. That has the query's catalog.
     ceiling: Position,
     pub(super) time: i64,
     pub(super) state: Arc<ClusterState>,
@@ -72,6 +72,21 @@ impl Views {
             homes.tally.buy(slot, homing);
             None
         })
+    }
+
+    /// Lowers a route's ceiling to a position that most homes have reached, as far as `floor` and its catalog allow.
+    pub(crate) fn set_route_back(&self, route: &mut Route, floor: Position) {
+        let earlier = Position(route.ceiling.0.saturating_sub(SET_BACK_ENTRIES)).max(floor);
+        // The answer to a read of all shards is copied, and had better be new.
+        if route.slot.is_some()
+            && earlier < route.ceiling
+            && let Some(step) = self.0.homes.stream.at(earlier)
+            && route.time - step.entry.time <= MAX_SET_BACK_MICROS
+            && Arc::ptr_eq(&step.state.catalog, &route.state.catalog)
+        {
+            (route.ceiling, route.time) = (earlier, step.entry.time);
+            self.0.homes.set_back.inc();
+        }
     }
 
     /// Notes that a fill here has had to fetch something for these `rows`. If a home could have given them, it is asked next time.

@@ -51,6 +51,10 @@ pub const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// A worker that has come up gets its keys over so many.
 pub const WARMING_REVIEWS: u64 = 60;
 
+/// A read of a pipeline is forwarded two entries behind the gateway, unless that is over 30 ms. Entries are at most 10 ms
+/// apart under load, and homes have one before the next comes otherwise.
+pub const SET_BACK_ENTRIES: u64 = 2;
+pub const MAX_SET_BACK_MICROS: i64 = 30_000;
 /// A home waits at least so long to reach the floor of a read.
 pub const LEAST_LAG_PATIENCE: Duration = Duration::from_millis(15);
 /// A read of all shards may take so much longer than others, before it is slow.

@@ -47,6 +47,7 @@ pub(crate) struct Homes {
     pub guests: Arc<Semaphore>,
 
     pub forwarded: Counter,
+    pub set_back: Counter,
     pub hedged: Counter,
     pub declined: Counter,
     pub hosted: Counter,
@@ -75,6 +76,10 @@ impl Homes {
             guests: Arc::new(Semaphore::new(places)),
 
             forwarded: counter("view_reads_forwarded", "Misses that were sent to their key's home"),
+            set_back: counter(
+                "view_forwards_set_back",
+                "Those that were sent at a position before this worker's",
+            ),
             hedged: counter(
                 "view_forwards_hedged",
                 "Those that were slow, and were filled here too",

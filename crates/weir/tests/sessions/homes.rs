@@ -193,6 +193,35 @@ fn no_read_of_a_pipeline_is_made_twice_while_its_rows_keep_changing() {
     }
 }
 
+#[test]
+fn a_pipeline_is_set_back_but_never_before_its_own_write_and_a_lone_read_is_not() {
+    const SET_BACK: &str = "weir_view_forwards_set_back_total";
+    let (cluster, is_over) = (site(4, "forwarded"), AtomicBool::new(false));
+    let [mut client, mut writer] = [0, 1].map(|worker| connect(&cluster, worker));
+    thread::scope(|scope| {
+        let _stop = Stop(&is_over);
+        scope.spawn(|| {
+            for nth in (0..).take_while(|_| !is_over.load(Relaxed)) {
+                writer.ask(TICK);
+                if nth % 50 == 0 {
+                    writer.ask(&format!("COMMENT ON TABLE items IS '{nth}'"));
+                }
+            }
+        });
+        (0..200).for_each(|owner| _ = read(&mut client, (owner, 1), 1));
+        assert_eq!(total(&cluster, SET_BACK), 0.0);
+        let mut firsts = (0..).step_by(8);
+        let round = || {
+            let mut ticks = vec![rows(&client.ask(TICK))[0][0]];
+            firsts.by_ref().take(20).for_each(|at| ticks.extend(read(&mut client, (at, 8), 1)));
+            assert!(ticks.is_sorted(), "it went back");
+            ensure!(total(&cluster, SET_BACK) >= 20.0);
+            Ok(())
+        };
+        wait_for("reads to be set back", round).unwrap();
+    });
+}
+
 /// At how many workers a `counter` rises during `work`.
 fn workers_that_count(cluster: &Cluster, counter: &str, work: impl FnOnce()) -> usize {
     let counts = || cluster.workers.iter().map(|it| it.metrics().unwrap().get(counter).unwrap());
