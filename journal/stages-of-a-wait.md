@@ -61,3 +61,29 @@ Expect less at full size. A hit on a key that has just changed raises the floor 
 | Serve hits and local fills two entries back too | It would end those waits, but each new cell would be replayed through two more entries. That trades processor time for a few milliseconds |
 | Have all workers publish an entry at one time | Their followers take different times for it, and any session that reads its own write would break the step |
 | Send a lower floor, and ask again if the answer is overtaken | A second round trip is longer than the wait |
+
+## On twelve machines
+
+This is one run of 12 workers of 5 cores, with 10M accounts, at 185,000 reads a second, which is 70% of their peak. It had the pings and [detours](a-slow-relay.md), but did not yet forward two entries back.
+
+| | For each read, calm | Calm: mean; p99, ms | A worker is lost | Its shards are copied |
+|---|--:|--:|--:|--:|
+| A ping | | 15; 108 | 12; 107 | 21; 123 |
+| A connection waits for a thread | 0.69 | 1.8; 25 | 1.6; 25 | 3.5; 41 |
+| A batch waits for its link | 0.15 | 3.1; 25 | 2.7; 17 | 5.2; 39 |
+| A forward, in all | 0.35 | 26; 151 | 20; 121 | 38; 233 |
+| It waits for its home's cells (`home_stream`) | 0.07 | **25; 123** | 23; 120 | 31; 159 |
+| For its home's fill | 0.06 | 20; 135 | 13; 98 | 29; 224 |
+| A request for lookups | 0.18 | 17; 103 | 13; 87 | 24; 124 |
+| It waits for its replica's store | | 0.2; 4 | 0.2; 2 | 0.4; 13 |
+| A hit waits behind earlier reads | 0.40 | 32; 211 | 23; 128 | 54; 344 |
+| A reply is held | 0.15 | 7.5; 37 | 6.8; 32 | 11; 58 |
+
+A machine sent 0.43 packets for a read, of which 0.18 were sends to other nodes. We have no such count from before the shorter hold.
+
+## What stands in the way
+
+- **A ping's median is 10 ms, where the bare trip took 3 in earlier runs.** The rest is probably the wait for cores and threads at both ends: a ping took 10 ms from the quickest worker on average, and 39 from the slowest. Of a forward's 26 ms, 15 are that.
+- **A fifth of forwards wait 25 ms for their home's cells,** which is 5 ms of the mean forward. The stream is not late, since lookups find their position at once. So it is the follower, probably because its batches wait for lookups of their own.
+  Two entries are less than 20 ms, so they should end at most half of those waits. More entries were not tried.
+- The home's fill and the links' gaps are about 3 ms each. Holding replies adds 7 ms to the early reads of a pipeline, since timers ring 2 ms late.
