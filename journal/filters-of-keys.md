@@ -25,7 +25,8 @@ So fills, keys in place, counts, operators and writes all use it unchanged. An a
 A home scans its disk for a filter, and the others copy that in one reply (`store.filter`, from format 5). Filters are wanted only while some segment is refused room, so a worker that holds all it reads has none.
 A filter's uses are the lookups of one column that found nothing. The rule weighs those by the byte, beside the segments.
 
-**Two rules for full memory would have kept every filter out,** which we found by working through the full size. A load had to make up within a minute for the whole segment that it displaced, and one of unknown size could have only what was free. Neither holds for filters.
+**The rules for full memory would have kept every filter out,** which we found by working through the full size. A load must make up within a minute for the whole segment that it displaces, and one of unknown size has only what is free.
+Our first answer was to let any denser filter displace a segment. Small workers then kept loading: up to 2.7 MB in 10 s, where they had loaded 0.1. Now filters take the 16th of the room that loads of segments leave free. That was not run on the site.
 
 | Trap | Planted bug |
 |---|---|
@@ -43,7 +44,15 @@ The site at 100,000 accounts, on 8 workers of 352 MiB, with 19 MB of segments ea
 
 On one worker, 835 kB of filters answered 0.19 lookups for each read, and 0.76 still went to replicas. Half of those answers were of replies, whose filters took 276 kB where their mirror would take 15 MB.
 
-On real machines, lookups at replicas and the operators above them were about a fifth of a worker. So we reckon the gain at 4 to 5% of its time, and more with more workers. **It has not been measured there.**
+**That is more than they spare,** since a hot key that was absent used to get a cell. We could not show a net gain here. These runs had our first rule for full memory, and the second pair ran side by side, both overloaded:
+
+| For a read | Reads a second | Lookups at replicas | Remote requests |
+|---|--:|--:|--:|
+| Without filters; with | 33,000; 17,000 | 0.73; 0.79 | 0.22; 0.20 |
+| Without; with | 5,800; 5,000 | 1.10; 1.23 | 0.44; 0.46 |
+
+The rates follow the machine's other work, the builds had other differences, and the room for segments was still shrinking.
+On real machines, lookups at replicas and the operators above them were about a fifth of a worker, and cells hold a far smaller part of the keys. So we reckon the gain at up to 5% of its time. **That is argued, and has not been measured.**
 
 ## What it costs
 

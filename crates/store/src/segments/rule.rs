@@ -39,8 +39,6 @@ const SLACK_SHARE: usize = 16;
 /// An index is large if all its shards would take one part in so many of the room, and each has so many bytes.
 const LARGE_SHARE: usize = 32;
 const LARGE_BYTES: usize = 128 << 10;
-/// Filters are wanted only once no room is free. So one of no known size is taken to have this, and may displace a segment.
-const GUESSED_FILTER_BYTES: f32 = 4096.0;
 /// What a load may always read.
 const LEAST_LOAD_BYTES: usize = 64 << 10;
 /// The seconds to wait after a load that has failed. They double with each further one.
@@ -301,7 +299,6 @@ impl<'a> Ranked<'a> {
             true => (tally.bytes, tally.upkeep),
             false => (usual.bytes, usual.upkeep.max(tally.upkeep)),
         };
-        let guess = if guess == 0.0 && role.is_filter() { GUESSED_FILTER_BYTES } else { guess };
         let bytes = (guess as usize).max(standing.bytes);
         // A home's own lookups are among those that come to it.
         let uses = tally.uses.max(usual.uses[0]).max(usual.uses[usize::from(role.is_home())]);
@@ -364,8 +361,11 @@ pub fn plan(all: &[Standing], room: Room) -> Plan {
     while taken > room.to_keep {
         taken -= drop_worst(&mut held);
     }
-    let (room, mut loads) = (room.to_load - room.to_load / SLACK_SHARE, Vec::new());
+    let mut loads = Vec::new();
     for ranked @ Ranked { standing, bytes, density, .. } in wanted {
+        // Filters are wanted only once segments have filled their room, and one seldom makes up for a segment. So they take the slack.
+        let is_filter = standing.role.is_filter();
+        let room = room.to_load - if is_filter { 0 } else { room.to_load / SLACK_SHARE };
         let needed = (taken + bytes.max(LEAST_LOAD_BYTES)).saturating_sub(room);
         // One of no known size has only what is free.
         let worse =
@@ -380,9 +380,7 @@ pub fn plan(all: &[Standing], room: Room) -> Plan {
         };
         // Where memory is full, the rates of seldom used segments pass each other by chance. So a change must soon pay for its load.
         let lost: f32 = held.iter().rev().take(victims).map(|it| it.savings - it.upkeep).sum();
-        // No one filter makes up for a segment, but hundreds of them share its room.
-        let is_full =
-            (victims > 0 || taken > room - room / SLACK_SHARE) && !standing.role.is_filter();
+        let is_full = victims > 0 || !is_filter && taken > room - room / SLACK_SHARE;
         if is_full && (ranked.savings - ranked.upkeep - lost) * FULL_EAGERNESS < ranked.load_cost {
             plan.is_crowded = true;
             continue;

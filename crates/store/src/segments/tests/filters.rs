@@ -121,14 +121,15 @@ fn filters_are_weighed_apart_from_the_segments_that_have_no_room() {
 }
 
 #[test]
-fn filters_take_the_room_of_one_segment_that_saves_less_for_each_byte() {
+fn filters_take_the_room_that_segments_leave_and_displace_none_for_a_small_gain() {
     const BYTES: usize = 30 << 20;
-    let plan_with = |uses| {
+    let plan_with = |(filter_bytes, room)| {
         let held = (1..4).map(|index| standing(index, Stage::Resident, (20, Role::Home), BYTES));
-        let filter = standing(9, Stage::Absent, (uses, Role::MirrorOfKeys), 0);
+        let filter = standing(9, Stage::Absent, (1, Role::MirrorOfKeys), filter_bytes);
         let filters = (0..100).map(|shard| Standing { shard: ShardId(shard), ..filter });
-        let plan = plan(&Vec::from_iter(held.chain(filters)), 3 * BYTES + BYTES / 8);
+        let plan = plan(&Vec::from_iter(held.chain(filters)), room);
         (plan.loads.len(), plan.drops.len())
     };
-    assert_eq!([0, 1].map(plan_with), [(0, 0), (100, 1)]);
+    let cases = [(0, 3 * BYTES + BYTES / 8), (4096, 3 * BYTES + BYTES / 8), (4096, 3 * BYTES)];
+    assert_eq!(cases.map(plan_with), [(1, 0), (100, 0), (0, 0)]);
 }
