@@ -99,21 +99,23 @@ fn a_saved_key_is_read_while_its_restarted_owners_wait_for_the_voters() {
     }
     assert_eq!(count(&mut client, 0).unwrap(), i64::from(FILES));
     wait_for_checkpoints(&cluster, 1);
-    let has_saved = |nth: &usize| {
-        let metrics = weir_harness::Metrics::scrape([cluster.workers[*nth].http()]).unwrap();
-        metrics.get("weir_heavy_keys_saved").unwrap() > 0.0
+    let has_saved = |cluster: &Cluster, nth: usize| {
+        let metrics = weir_harness::Metrics::scrape([cluster.workers[nth].http()]);
+        metrics.and_then(|it| it.get("weir_heavy_keys_saved")).is_ok_and(|keys| keys > 0.0)
     };
-    let (owners, others): (Vec<_>, Vec<_>) = (0..5).partition(has_saved);
+    let (owners, others): (Vec<_>, Vec<_>) = (0..5).partition(|&nth| has_saved(&cluster, nth));
     // The first worker has the answer.
     let mut reader = cluster.workers[others[others.len() - 1]].connect().unwrap();
     reader.batch_execute("SET statement_timeout = '100s'; SELECT FROM files WHERE id = 1").unwrap();
     cluster.voters[0].kill().unwrap();
     owners.iter().for_each(|&nth| cluster.workers[nth].kill().unwrap());
     owners.iter().for_each(|&nth| cluster.workers[nth].start().unwrap());
-    for &nth in &owners {
-        wait_for("an owner", || weir_harness::Metrics::scrape([cluster.workers[nth].http()]))
-            .unwrap();
-    }
+    // An owner that does not serve yet would be passed over.
+    wait_for("the owners to read their checkpoints", || {
+        anyhow::ensure!(owners.iter().all(|&nth| has_saved(&cluster, nth)));
+        Ok(())
+    })
+    .unwrap();
     let read = || text_rows(&mut reader, "SELECT count FROM digests WHERE folder = 0");
     assert_eq!(wait_for("the key", read).unwrap(), [[Some(FILES.to_string())]]);
 }
