@@ -14,6 +14,6 @@
 
 **Cost.** Calls that go by another encoding get `0A000`. At the upgrade, a followed table's indexes on `upper` or `initcap` are built again. Each reading of the upstream's schema takes one more query.
 
-**Left.** Cases and classes of the characters that the upstream's Unicode lacks altogether, which would take its tables for `lower`, `citext` and regular expressions too. A column whose collation has cases in a database whose default does not. A generated column that calls `upper`. The order of a `jsonb`'s keys in another encoding. Tables that were cut over under 0.4 have no mark.
+**Left.** Cases and classes of the characters that the upstream's Unicode lacks altogether, which would take its tables for `lower`, `citext` and regular expressions too. A column whose collation has cases in a database whose default does not. The order of a `jsonb`'s keys in another encoding. Tables that were cut over under 0.4 have no mark.
 
 **Test.** `what_goes_by_another_encoding_is_refused_until_that_is_given_up` and `a_letter_has_a_capital_only_if_it_has_one_at_the_upstream` in `crates/weir/tests/upstream/meaning.rs`.

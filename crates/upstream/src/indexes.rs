@@ -46,9 +46,12 @@ pub async fn follow(term: Term) -> Result<Infallible> {
         if seen_defaults != defaults && Defaults::refresh(&term, &mut connection).await.is_ok() {
             seen_defaults = defaults;
         }
-        // An index may be on a column that the applier has yet to add.
-        let shapes =
-            Vec::from_iter(catalog.followed_by(term.id).map(|(_, mark)| mark.shape.clone()));
+        // An index may be on a column that the applier has yet to add, or have gone with the cases that it was made by.
+        let shapes = Vec::from_iter(
+            catalog
+                .followed_by(term.id)
+                .map(|(table, mark)| (mark.shape.clone(), table.default_collation.clone())),
+        );
         let schemas = Some((connection.query(&format!("{DIGEST}; {MORE_DIGEST}")).await?, shapes));
         if seen != schemas {
             mend_at = mend_at.or_else(|| term.definition.manages_publication.then(Instant::now));

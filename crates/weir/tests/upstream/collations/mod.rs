@@ -374,3 +374,27 @@ fn no_second_host_is_stored_while_a_worker_could_go_back_to_0_3() {
     let refusal = pair.refused(&format!("ALTER SUBSCRIPTION site CONNECTION '{url}'"), "55000");
     assert!(refusal.contains("Finish upgrading"), "{refusal}");
 }
+
+#[test]
+fn an_index_on_capitals_is_made_again_once_the_format_is_raised() {
+    const INDEXES: &str = "SELECT count(*) FROM pg_indexes WHERE tablename = 'words'";
+    let mut pair = Pair::following(
+        Options { binary: RELEASE_0_3.clone(), ..small() },
+        "CREATE TABLE words (id int PRIMARY KEY, word text); CREATE INDEX ON words (upper(word));
+         INSERT INTO words VALUES (1, 'ɤ')",
+    );
+    pair.await_answer(INDEXES, "2");
+    // The new applier has seen the schema before the format changes.
+    pair.cluster.workers[0].stop().unwrap();
+    pair.cluster.workers[0].start_as(WEIR.as_ref()).unwrap();
+    pair.weir = wait_for("the worker", || pair.cluster.workers[0].connect()).unwrap();
+    pair.there("CREATE INDEX ON words (word)");
+    pair.await_answer(INDEXES, "3");
+    for voter in &mut pair.cluster.voters {
+        voter.stop().unwrap();
+        voter.start_as(WEIR.as_ref()).unwrap();
+    }
+    let capital = pair.there("SELECT upper(word) FROM words");
+    pair.await_answer("SELECT upper(word) FROM words", &capital);
+    pair.await_answer(INDEXES, "3");
+}
