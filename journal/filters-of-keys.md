@@ -1,5 +1,7 @@
 # Filters of keys
 
+**Superseded:** filters were taken out again, since no gain could be shown and each way to lack a key is a wrong answer. Their code is in `d4449440` and `b8966fc3`.
+
 **The problem.** Where memory does not hold all that is read, the fills that go to a replica are the dear ones. We counted by view and by index, with counters that were not kept.
 This is the site at 200,000 accounts on 16 workers of 384 MiB, which shared seven busy cores. So trust the ratios.
 

@@ -7,7 +7,6 @@ They were moved here because they made those pages too dense to use.
 
 - About three sixteenths of `--memory` go to the storage engine. Caches stop a fifth short of the limit, or a tenth in a large worker.
 - A worker keeps in memory the [segments](segments.md) that save it most lookups, even of shards that it does not store, and likewise counts and sums that group an index by its first column. It loads them within seconds of their first use, and drops them after minutes without one.
-  Where they have no room, it keeps [filters of their keys](filters-of-keys.md), which count as segments in its metrics.
   They take up to three quarters of the caches' room when answers want the rest. A worker that starts loads those that a peer uses; after a restart of all, each loads those that it had.
 - Each busy thread is pinned to a core that no other worker has. A voter has one thread, and asks Linux for short time slices. Background work, including heavy keys that no reader waits for, runs at `SCHED_IDLE`, which needs no privileges.
 - A burst of misses, or a pool that waits for its answers, is not refused. Once misses have kept coming for 3 s and most have gone unanswered, the view computes only as many at once as it answers in a second.
@@ -44,7 +43,7 @@ Each read of `pg_stat_activity` gathers its rows anew, even within a transaction
 | `weir_view_keys_in_place_total`, `weir_keys_fetched_total` | Keys computed from memory, and keys that came from their owners |
 | `weir_net_writes_total` | Sends to other nodes |
 
-`WEIR_LOG=info,weir_store::segments=debug` logs a line for each index every 10 s, and one for its filters: its shards in memory, their bytes, and the lookups a second that they answer and miss.
+`WEIR_LOG=info,weir_store::segments=debug` logs a line for each index every 10 s: its shards in memory, their bytes, and the lookups a second that they answer and miss.
 A JSON log line has `timestamp`, `level`, `message` and the event's own fields.
 
 ## Moving and draining workers

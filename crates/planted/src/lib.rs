@@ -207,12 +207,6 @@ pub enum Bug {
     ReplayCopiedEdits,
     /// A mirror is installed before its worker has reached the position of its copy.
     InstallCopyEarly,
-    /// A filter lacks the keys that came while it was being loaded.
-    GatherNoKeys,
-    /// The table of changes is not told of a key that a filter has taken in.
-    RecordNoFilteredKey,
-    /// A filter is trusted at a position from before it was loaded.
-    ReadFilterBeforeItsStart,
     /// A list is read from before its segment's edits, although it has changed since.
     TakeChangedListAsUnchanged,
     /// A resident group keeps its `min` or `max` when the row with that value goes.

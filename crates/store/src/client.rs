@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use prometheus_client::metrics::counter::Counter;
-use smallvec::SmallVec;
 use tokio::time::timeout;
 use weir_cluster::{ClusterState, MigrationId};
 use weir_log::Stream;
@@ -304,7 +303,7 @@ impl Shared {
             if pages.is_empty() { pages = more } else { pages.extend(more) }
         }
         if pages.is_empty() {
-            return self.fetch_missed(at, questions, priority).await;
+            return self.ask_replicas(at, questions, priority).await;
         }
         pages.resize_with(questions.len(), || None);
         let rest = questions.into_iter().zip(&pages).filter(|(_, page)| page.is_none());
@@ -312,29 +311,10 @@ impl Shared {
         let rest = if rest.is_empty() {
             Vec::new()
         } else {
-            self.fetch_missed(at, rest, priority).await?
+            self.ask_replicas(at, rest, priority).await?
         };
         let mut rest = rest.into_iter();
         Ok(pages.into_iter().filter_map(|page| page.or_else(|| rest.next())).collect())
-    }
-
-    /// Asks replicas for what the segments lack, and tells those which lookups have found nothing.
-    async fn fetch_missed(
-        self: &Arc<Self>,
-        at: Position,
-        questions: Vec<Question>,
-        priority: Priority,
-    ) -> Result<Vec<Page>> {
-        let segments = &self.local.segments;
-        let key = |(nth, (lookup, resume)): (usize, &Question)| {
-            (resume.is_none() && is_use(nth, questions.len())).then_some(())?;
-            Some((nth, segments.key_to_filter(lookup)?))
-        };
-        let keys = SmallVec::<[_; 2]>::from_iter(questions.iter().enumerate().filter_map(key));
-        let pages = self.ask_replicas(at, questions, priority).await?;
-        let absent = keys.into_iter().filter(|&(nth, _)| pages[nth].has_read_nothing());
-        absent.for_each(|(_, key)| segments.note_absent(key));
-        Ok(pages)
     }
 
     async fn ask_replicas(

@@ -42,12 +42,6 @@ pub struct Page {
 }
 
 impl Page {
-    /// Whether it has come to its end without meeting a row.
-    pub(crate) fn has_read_nothing(&self) -> bool {
-        let is_empty = self.prefix.as_ref().is_none_or(|prefix| prefix.rows.is_empty());
-        is_empty && self.scanned == 0 && self.resume.is_none()
-    }
-
     /// The memory that its rows take.
     pub(crate) fn heap_size(&self) -> usize {
         self.found.heap_size() + self.prefix.as_ref().map_or(0, |prefix| prefix.rows.heap_size())

@@ -28,7 +28,7 @@ use crate::large_pages::Allowance;
 use crate::messages::{Answers, Ask, CopyPage, Declined, Question, RequestId, Run};
 use crate::raw_page::RawPage;
 use crate::read::{Budget, INLINE, Page, ReadError};
-use crate::segments::{CopiedFilter, CopiedLists, CopyFilter, CopyLists, Segments};
+use crate::segments::{CopiedLists, CopyLists, Segments};
 use crate::sorter::Part;
 use crate::{ListSearch, LongLists, Priority, keys};
 
@@ -330,15 +330,6 @@ impl Server {
         let _ = timeout(PATIENCE, self.segments.reach(request.not_before)).await;
         // The mirror may be what ends an overload here.
         let copy = move |server: &Self| server.segments.copy_lists(&request, &server.memory);
-        self.in_turn((&self.threads, Priority::Miss), copy).await?
-    }
-
-    pub async fn copy_filter(
-        self: Arc<Self>,
-        request: CopyFilter,
-    ) -> Result<CopiedFilter, Declined> {
-        let _ = timeout(PATIENCE, self.segments.reach(request.not_before)).await;
-        let copy = move |server: &Self| server.segments.copy_filter(&request);
         self.in_turn((&self.threads, Priority::Miss), copy).await?
     }
 

@@ -20,7 +20,7 @@ use crate::history::History;
 use crate::messages::{Ask, CopyPage, Inventory, Keep, Withdraw};
 use crate::records::Records;
 use crate::repair::Remedy;
-use crate::segments::{AskUses, CopyFilter, CopyLists};
+use crate::segments::{AskUses, CopyLists};
 use crate::server::Server;
 use crate::space::Promises;
 use crate::staging::Depot;
@@ -175,8 +175,6 @@ fn serve(endpoint: &Endpoint, server: &Arc<Server>, replica: &Replica) {
     endpoint.serve(move |request: CopyPage| reader.clone().copy_page(request));
     let reader = server.clone();
     endpoint.serve(move |request: CopyLists| reader.clone().copy_lists(request));
-    let reader = server.clone();
-    endpoint.serve(move |request: CopyFilter| reader.clone().copy_filter(request));
     let forecast = server.segments.forecast.clone();
     endpoint.serve(move |AskUses| {
         std::future::ready(forecast.latest.lock().as_deref().unwrap_or_default().to_vec())

@@ -105,13 +105,16 @@ impl Segments {
     ) -> Result<CopiedLists, Declined> {
         let &CopyLists { not_before, index, shard, from, max_bytes, uses } = request;
         (not_before <= self.applied()).then_some(()).ok_or(Declined::Behind)?;
-        let index = self.index_or_ask(index).ok_or(Declined::NotHeld)?;
+        let Some(index) = self.directory.load().get(&index).cloned() else {
+            self.ask_for(index);
+            return Err(Declined::NotHeld);
+        };
         let segment = index.segments.get(usize::from(shard.0)).ok_or(Declined::NotHeld)?;
         let (parts, bytes, symbols) = match &*segment.state.read() {
             State::Resident(held) => {
                 (held.lists.parts(), held.lists.bytes(), held.lists.symbols.clone())
             }
-            State::Absent | State::Loading(_) | State::Filter(_) => {
+            State::Absent | State::Loading(_) => {
                 segment.uses.fetch_add(uses, Relaxed);
                 return Err(Declined::NotHeld);
             }

@@ -12,7 +12,7 @@ use weir_types::{Digest, Position, prefetch_value};
 use super::changes::{KeyHash, Table};
 use super::held::Held;
 use super::lists::Name;
-use super::{Index, Segment, State};
+use super::{Index, State};
 use crate::engine::{Batch, Write};
 use crate::keys;
 
@@ -47,25 +47,6 @@ impl<'a> Edits<'a> {
         }
     }
 
-    /// Adds the `key` of a new row to the `filter` of its shard, at once.
-    pub fn add_key(&self, filter: &Segment, key: Digest) {
-        if !filter.is_followed.load(Relaxed) {
-            return;
-        }
-        match &mut *filter.state.write() {
-            State::Loading(gathered) if !Bug::GatherNoKeys.is_planted() => gathered.keys.push(key),
-            State::Filter(filter) => {
-                // Even if it has all the key's bits: other keys may have set them since it called this one absent.
-                if !Bug::RecordNoFilteredKey.is_planted() {
-                    self.changes.record(KeyHash::of(filter.number, key), self.position);
-                }
-                filter.bits.add(key);
-            }
-            State::Absent | State::Loading(_) | State::Resident(_) => {}
-        }
-        filter.edits.fetch_add(1, Relaxed);
-    }
-
     /// Makes those that are left.
     pub fn finish(mut self) {
         self.make();
@@ -76,7 +57,7 @@ impl<'a> Edits<'a> {
         for (write, &(index, digest)) in self.writes.iter().zip(&self.places) {
             let (segment, (key, value)) = (index.segment(digest), key_and_value(write));
             match &mut *segment.state.write() {
-                State::Absent | State::Filter(_) => continue,
+                State::Absent => continue,
                 State::Loading(_) if Bug::GatherNoEdits.is_planted() => {}
                 State::Loading(gathered) => {
                     gathered.edits.push(write);

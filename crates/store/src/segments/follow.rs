@@ -21,15 +21,11 @@ use weir_types::{HashMap, IndexId, Position, ShardId, TableId};
 use super::changes::{Changes, MAX_SEGMENTS, Sets, Table};
 use super::copies::Stamps;
 use super::edits::{Edits, key_and_value, parts};
-use super::filter::{Filter, KeyBits};
 use super::grouping::Grouping;
 use super::held::Held;
 use super::lists::Lists;
-use super::rule::Outcome;
 use super::{Directory, Gathered, Index, Segment, Segments, State};
-use crate::Bucket;
 use crate::layout::{Entry, Layout};
-use crate::sorter::Part;
 
 /// Entries with no more rows than this, and bytes, are applied on a thread that serves clients.
 const LIGHT_ROWS: usize = 256;
@@ -177,7 +173,7 @@ impl Writing<'_> {
             for index in indexes {
                 match entry.changes.size() * indexes.len() <= spare_bytes {
                     true => self.patch(index, rows, &mut edits),
-                    false => self.drop_all(index),
+                    false => index.segments.iter().for_each(|segment| self.drop_segment(segment)),
                 }
             }
         }
@@ -217,7 +213,6 @@ impl Writing<'_> {
                         grouping: index.grouping.clone(),
                         since: *position,
                         segments: index.segments.clone(),
-                        filters: index.filters.clone(),
                     }),
                 }
             })
@@ -226,11 +221,6 @@ impl Writing<'_> {
 
     fn patch<'i>(&mut self, index: &'i Index, rows: ChangedRows, edits: &mut Edits<'i>) {
         let digests = index.layout.shard_column.map(|column| rows.digests(column));
-        if let Some(digests) = digests.filter(|_| !index.filters().is_empty()) {
-            for row in rows.numbers().filter(|&row| rows.sign(row) > 0) {
-                edits.add_key(index.among(index.filters(), digests[row]), digests[row]);
-            }
-        }
         let is_followed = |&row: &usize| {
             digests.is_none_or(|it| index.segment(it[row]).is_followed.load(Relaxed))
         };
@@ -239,7 +229,7 @@ impl Writing<'_> {
                 [&change.before, &change.after].map(|it| it.as_ref().map(|row| row.as_bytes()));
             let push = |key: &[u8], value: Option<&[u8]>| edits.push(index, key, value);
             if !index.edits(sides, &mut self.follower.entries, push) {
-                return self.drop_all(index);
+                return index.segments.iter().for_each(|segment| self.drop_segment(segment));
             }
         }
     }
@@ -250,7 +240,7 @@ impl Writing<'_> {
         for (&id, index) in &**self.segments.directory.load() {
             match keep(id, index) {
                 Some(kept) => _ = directory.insert(id, kept),
-                None => self.drop_all(index),
+                None => index.segments.iter().for_each(|segment| self.drop_segment(segment)),
             }
         }
         self.publish(directory);
@@ -280,7 +270,6 @@ impl Writing<'_> {
                     grouping,
                     since,
                     segments,
-                    filters: Arc::default(),
                 }));
             }
             self.publish(directory);
@@ -295,80 +284,51 @@ impl Writing<'_> {
         self.segments.directory.store(Arc::new(directory));
     }
 
-    fn drop_all(&mut self, index: &Index) {
-        index.all().for_each(|segment| self.drop_segment(segment));
-    }
-
     pub fn drop_segment(&mut self, segment: &Segment) {
         if !segment.is_followed.swap(false, Relaxed) {
             return;
         }
         let state = std::mem::take(&mut *segment.state.write());
-        let number = match &state {
-            State::Resident(held) => Some(held.number),
-            State::Filter(filter) => Some(filter.number),
-            State::Absent | State::Loading(_) => None,
-        };
-        if let Some(number) = number {
+        if let State::Resident(held) = &state {
             if !Bug::TrustDroppedSegment.is_planted() {
-                self.segments.resident_since[number as usize].store(u64::MAX, Release);
+                self.segments.resident_since[held.number as usize].store(u64::MAX, Release);
             }
-            self.follower.free_numbers.push_back((number, self.segments.applied()));
+            self.follower.free_numbers.push_back((held.number, self.segments.applied()));
         }
         self.follower.dropped.push(state);
     }
 
-    /// Begins to gather the edits of a segment or a filter that is absent. It is to be copied at the position that this gives, or as its stamps say.
-    pub fn begin(&mut self, id: IndexId, shard: ShardId, is_filter: bool) -> Option<Load> {
+    /// Begins to gather the edits of a segment that is absent. It is to be copied at the position that this gives, or as its stamps say.
+    pub fn begin_load(&mut self, id: IndexId, shard: ShardId) -> Option<Load> {
         let index = self.segments.directory.load().get(&id)?.clone();
-        let segment = index.of_kind(is_filter).get(usize::from(shard.0))?;
+        let segment = index.segments.get(usize::from(shard.0))?;
         (!segment.is_followed.swap(true, Relaxed)).then_some(())?;
         self.follower.loads += 1;
         let (ticket, at) = (self.follower.loads, self.segments.applied());
         let gathered = Gathered { ticket, ..Gathered::default() };
         *segment.state.write() = State::Loading(Box::new(gathered));
         let (stamps, spare_bytes) = (Stamps::default(), self.segments.spare_bytes.clone());
-        Some(Load { id, index, shard, is_filter, ticket, at, stamps, spare_bytes })
+        Some(Load { id, index, shard, ticket, at, stamps, spare_bytes })
     }
 
     /// Makes a segment resident, given its `lists` with all the edits that `load` has taken, unless that has been given up or is ahead.
     pub fn install(&mut self, load: &Load, mut lists: Lists) -> bool {
-        let applied = self.segments.applied();
-        let is_due = load.stamps.last() <= applied || Bug::InstallCopyEarly.is_planted();
-        let is_whole = is_due && load.replay(&mut lists).is_some();
-        let number = is_whole.then(|| self.take_number()).flatten();
-        let state = State::Resident(Box::new(Held::new(lists, number.unwrap_or(0), applied)));
-        match number {
-            Some(_) => *load.segment().state.write() = state,
-            None => self.follower.dropped.push(state),
-        }
-        number.is_some()
-    }
-
-    /// Likewise a filter, whose `bits` have every key from a position up to that of `load`, or else those of a later position.
-    pub fn install_filter(&mut self, load: &Load, mut bits: KeyBits, from: Position) -> bool {
-        let since = self.segments.applied();
-        if (from <= since || Bug::InstallCopyEarly.is_planted())
-            && load.gathered(|it| it.keys.drain(..).for_each(|key| bits.add(key))).is_some()
-            && let Some(number) = self.take_number()
-        {
-            *load.segment().state.write() = State::Filter(Box::new(Filter { bits, number, since }));
-            return true;
-        }
-        false
-    }
-
-    /// A name in the table of changes for what becomes resident now, unless none is left.
-    fn take_number(&mut self) -> Option<u32> {
         let (applied, numbers) = (self.segments.applied(), &self.segments.resident_since);
+        if load.stamps.last() > applied && !Bug::InstallCopyEarly.is_planted()
+            || load.replay(&mut lists).is_none()
+            || numbers.count() == MAX_SEGMENTS && self.follower.free_numbers.is_empty()
+        {
+            self.follower.dropped.push(State::Resident(Box::new(Held::new(lists, 0, applied))));
+            return false;
+        }
         // What was read under a number must be older than the next segment to have it.
-        let number = match self.follower.free_numbers.pop_front_if(|(_, last)| *last < applied) {
-            Some((free, _)) => free as usize,
-            None if numbers.count() == MAX_SEGMENTS => return None,
-            None => numbers.push(AtomicU64::new(u64::MAX)),
-        };
+        let free = self.follower.free_numbers.pop_front_if(|(_, last)| *last < applied);
+        let number =
+            free.map_or_else(|| numbers.push(AtomicU64::new(u64::MAX)), |(it, _)| it as usize);
         numbers[number].store(applied.0, Release);
-        Some(number as u32)
+        *load.segment().state.write() =
+            State::Resident(Box::new(Held::new(lists, number as u32, applied)));
+        true
     }
 
     pub fn give_up(&mut self, load: &Load) {
@@ -397,7 +357,6 @@ pub struct Load {
     pub id: IndexId,
     pub index: Arc<Index>,
     pub shard: ShardId,
-    is_filter: bool,
     ticket: u64,
     /// They are those after this.
     pub at: Position,
@@ -409,21 +368,7 @@ pub struct Load {
 
 impl Load {
     pub fn segment(&self) -> &Segment {
-        &self.index.of_kind(self.is_filter)[usize::from(self.shard.0)]
-    }
-
-    /// Where a disk has its rows.
-    pub fn part(&self) -> Part {
-        (self.index.layout.index, Bucket::of(self.shard, self.index.segments.len() as u16))
-    }
-
-    /// Has it counted for so many `bytes`, and says whether it may go on.
-    pub fn account(&self, bytes: usize) -> Result<(), Outcome> {
-        let before = self.gathered(|it| std::mem::replace(&mut it.copied_bytes, bytes));
-        let growth = bytes.saturating_sub(before.ok_or(Outcome::Failed)?);
-        // Several loads may each have been allowed all the room that was free.
-        let taken = self.spare_bytes.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(growth));
-        taken.map(drop).map_err(|_| Outcome::Failed)
+        &self.index.segments[usize::from(self.shard.0)]
     }
 
     /// Does something with them, unless the segment has been dropped meanwhile.

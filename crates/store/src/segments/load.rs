@@ -8,6 +8,7 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,7 +25,7 @@ use crate::client::Shared;
 use crate::history::Version;
 use crate::server::Server;
 use crate::sorter::Part;
-use crate::{EngineError, keys};
+use crate::{Bucket, EngineError, keys};
 
 /// So much is read from the disk at a time. It is about a millisecond's work.
 pub const SLICE_BYTES: usize = 256 << 10;
@@ -47,7 +48,8 @@ pub struct Copy {
 impl Copy {
     /// It is given up if it has more than `max_bytes`.
     pub fn of(load: Load, max_bytes: usize) -> Copy {
-        let part = load.part();
+        let part =
+            (load.index.layout.index, Bucket::of(load.shard, load.index.segments.len() as u16));
         let next = Some(Bytes::copy_from_slice(&keys::shard_prefix(part.0, part.1)));
         Copy { load, builder: Builder::default(), encoder: None, part, next, max_bytes }
     }
@@ -81,10 +83,16 @@ impl Copy {
 
     /// Has what it takes counted, and says whether it may go on.
     pub fn account(&self) -> Result<(), Outcome> {
-        match self.builder.bytes() {
-            bytes if bytes > self.max_bytes => Err(Outcome::LargerThan(bytes)),
-            bytes => self.load.account(bytes),
+        let bytes = self.builder.bytes();
+        let before = self.load.gathered(|it| std::mem::replace(&mut it.copied_bytes, bytes));
+        let growth = bytes.saturating_sub(before.ok_or(Outcome::Failed)?);
+        if bytes > self.max_bytes {
+            return Err(Outcome::LargerThan(bytes));
         }
+        // Several loads may each have been allowed all the room that was free.
+        let taken =
+            self.load.spare_bytes.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(growth));
+        taken.map(drop).map_err(|_| Outcome::Failed)
     }
 
     /// Takes a slice from this worker's disk.
@@ -138,16 +146,9 @@ impl Copy {
             outcome = segments.write().install(&load, lists).then_some(()).ok_or(Outcome::Failed);
         }
         if let Err(outcome) = outcome {
-            segments.abandon(&load, outcome);
+            load.segment().tally.lock().note(outcome);
+            segments.write().give_up(&load);
         }
-    }
-}
-
-impl Segments {
-    /// Gives a load up, and tells the rule why. It blocks.
-    pub(super) fn abandon(&self, load: &Load, outcome: Outcome) {
-        load.segment().tally.lock().note(outcome);
-        self.write().give_up(load);
     }
 }
 
@@ -155,19 +156,16 @@ impl Shared {
     /// Makes a segment resident, if it can, and tells the rule how that went.
     pub(super) async fn load(&self, wanted: Wanted, pace: &Arc<Pace>) {
         let (replica, server) = (self.backfills.replica(), self.local.clone());
-        let is_filter = wanted.role.is_filter();
-        let begin = || server.segments.try_write()?.begin(wanted.index, wanted.shard, is_filter);
+        let begin = || server.segments.try_write()?.begin_load(wanted.index, wanted.shard);
         let Some(load) = begin() else { return };
-        if is_filter {
-            return self.load_filter(load, wanted, pace.clone()).await;
-        }
-        let mut copy = Copy::of(load, wanted.max_bytes);
+        let (at, mut copy) = (load.at, Copy::of(load, wanted.max_bytes));
         let (homes, mut disk) = (self.homes_to_copy(wanted.shard), None);
         let is_added_up_elsewhere = copy.load.index.grouping.is_some()
             && wanted.role != Role::HomeOfGroups
             && !homes.is_empty();
-        if !is_added_up_elsewhere {
-            disk = self.disk_for(&copy.load).await;
+        if !is_added_up_elsewhere && replica.history.latest().1.is_complete(copy.part) {
+            let version = replica.history.wait_for(at, PATIENCE).await.ok();
+            disk = version.filter(|version| version.is_complete(copy.part));
         }
         let mut outcome = Ok(());
         if disk.is_none() {
@@ -179,12 +177,5 @@ impl Shared {
             copy.finish(outcome, &server.segments, &pace);
         };
         replica.host.blocking(finish).await;
-    }
-
-    /// This worker's disk at exactly the position of `load`, if it has all the rows of that.
-    pub(super) async fn disk_for(&self, load: &Load) -> Option<Arc<Version>> {
-        let history = &self.backfills.replica().history;
-        history.latest().1.is_complete(load.part()).then_some(())?;
-        history.wait_for(load.at, PATIENCE).await.ok().filter(|it| it.is_complete(load.part()))
     }
 }

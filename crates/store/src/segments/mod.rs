@@ -12,15 +12,12 @@
 //! | [`follow`], [`edits`] | The one writer. Only it begins, installs, patches and drops a segment |
 //! | [`load`], [`copies`], [`builder`], [`pace`] | Load a segment from the disk or from a home's memory, in a part of the time |
 //! | [`grouping`], [`groups`], [`group_scan`] | Segments of a materialization, with an entry for each group of an index's rows |
-//! | [`filter`], [`filter_load`] | Which keys a shard lacks, where its segment has no room |
 //! | [`rule`], [`upkeep`], [`forecast`] | Which segments are worth their memory, the task that sees to that, and what it expects at a start |
 
 mod builder;
 mod changes;
 mod copies;
 mod edits;
-mod filter;
-mod filter_load;
 mod follow;
 mod forecast;
 mod group_scan;
@@ -40,7 +37,7 @@ mod upkeep;
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock};
 
 use arc_swap::ArcSwap;
 use parking_lot::{Mutex, RwLock};
@@ -54,8 +51,6 @@ use weir_types::{Digest, HashMap, HashSet, IndexId, Key, Position};
 pub use self::changes::KeyHash;
 use self::changes::{Changes, Sets, Table};
 pub(crate) use self::copies::{CopiedLists, CopyLists};
-use self::filter::Filter;
-pub(crate) use self::filter_load::{CopiedFilter, CopyFilter};
 use self::follow::Follower;
 pub(crate) use self::forecast::{AskUses, Forecast};
 use self::grouping::Grouping;
@@ -96,8 +91,6 @@ pub struct Segments {
     pub(crate) forecast: Arc<Forecast>,
     /// Whether the segments that are awaited are more than a few of those that are resident.
     is_filling: AtomicBool,
-    /// Whether one that is worth loading has no room. Otherwise no filter is wanted.
-    is_crowded: AtomicBool,
     /// What they may still grow by.
     spare_bytes: Arc<AtomicUsize>,
     /// What one entry may add even if that is more. The next review makes up for it.
@@ -124,8 +117,6 @@ struct Index {
     since: Position,
     /// By shard.
     segments: Arc<[Segment]>,
-    /// Likewise the places of its filters, once some lookup has found nothing.
-    filters: Arc<OnceLock<Box<[Segment]>>>,
 }
 
 /// A reader writes to its lock and to its count, so those share a cache line with nothing else.
@@ -147,7 +138,6 @@ enum State {
     Absent,
     Loading(Box<Gathered>),
     Resident(Box<Held>),
-    Filter(Box<Filter>),
 }
 
 /// The edits that have come since the position at which a segment is being copied.
@@ -158,8 +148,6 @@ struct Gathered {
     edits: Batch,
     /// That of each edit.
     positions: Vec<Position>,
-    /// A filter gathers only the keys of new rows.
-    keys: Vec<Digest>,
     /// What the load has made so far.
     copied_bytes: usize,
 }
@@ -184,7 +172,6 @@ impl Segments {
             asked: Mutex::default(),
             forecast: Arc::default(),
             is_filling: false.into(),
-            is_crowded: false.into(),
             spare_bytes: Arc::default(),
             overdraft_bytes: 0.into(),
             rows_per_page,
@@ -216,7 +203,7 @@ impl Segments {
 
     /// The memory that each index has here.
     pub(crate) fn sizes(&self) -> Vec<(IndexId, u64)> {
-        let bytes = |it: &Index| it.all().map(|it| it.state.read().bytes() as u64).sum();
+        let bytes = |it: &Index| it.segments.iter().map(|it| it.state.read().bytes() as u64).sum();
         self.directory.load().iter().map(|(&id, index)| (id, bytes(index))).collect()
     }
 
@@ -239,29 +226,6 @@ impl Segments {
             }
             None => self.ask_for(index),
         }
-    }
-
-    /// What to [note](Self::note_absent) if a replica finds no row for `lookup`, if a filter could have told that and is wanted.
-    pub(crate) fn key_to_filter(&self, lookup: &Lookup) -> Option<(IndexId, Digest)> {
-        let key = lookup.target.key().filter(|_| self.is_crowded.load(Relaxed))?;
-        (key.columns().count() == 1).then(|| (lookup.index, key.digest()))
-    }
-
-    /// Counts a lookup that a replica has had to answer, and that has found nothing.
-    pub(crate) fn note_absent(&self, (index, key): (IndexId, Digest)) {
-        if let Some(index) = self.directory.load().get(&index)
-            && !index.segment(key).is_followed.load(Relaxed)
-        {
-            index.among(index.open_filters(), key).uses.fetch_add(1, Relaxed);
-        }
-    }
-
-    /// An index of the directory. Any other is added at the next review.
-    fn index_or_ask(&self, id: IndexId) -> Option<Arc<Index>> {
-        self.directory.load().get(&id).cloned().or_else(|| {
-            self.ask_for(id);
-            None
-        })
     }
 
     fn ask_for(&self, index: IndexId) {
@@ -290,52 +254,15 @@ impl Segments {
 }
 
 impl Index {
-    /// The one that has the list whose first column has this `digest`.
-    #[inline]
-    fn segment(&self, digest: Digest) -> &Segment {
-        self.among(&self.segments, digest)
-    }
-
-    /// The same, or else the filter of that shard, if either is followed.
-    #[inline]
-    fn segment_or_filter(&self, digest: Digest) -> Option<&Segment> {
-        let followed =
-            |these| Some(self.among(these, digest)).filter(|it| it.is_followed.load(Relaxed));
-        followed(&self.segments).or_else(|| followed(self.filters()))
-    }
-
-    /// The one of its segments, or of its filters, for the shard of `digest`. None has all of a [spread](crate::spread) NULL, so
+    /// The one that has the list whose first column has this `digest`. None has all of a [spread](crate::spread) NULL, so
     /// that is given one which is never loaded. Its edits are then dropped, and its readers go to the replicas.
     #[inline]
-    fn among<'a>(&self, these: &'a [Segment], digest: Digest) -> &'a Segment {
+    fn segment(&self, digest: Digest) -> &Segment {
         static NEVER_LOADED: LazyLock<Segment> = LazyLock::new(Segment::default);
-        if these.is_empty()
-            || self.layout.is_spread(digest) && !Bug::TrustSegmentWithNull.is_planted()
-        {
+        if self.layout.is_spread(digest) && !Bug::TrustSegmentWithNull.is_planted() {
             return &NEVER_LOADED;
         }
-        &these[usize::from(digest.shard(these.len() as u16).0)]
-    }
-
-    #[inline]
-    fn filters(&self) -> &[Segment] {
-        self.filters.get().map_or(&[], |filters| filters)
-    }
-
-    /// Makes the places of its filters. It has none if it is of groups, or if a row's key takes an expression.
-    fn open_filters(&self) -> &[Segment] {
-        let may_have = self.grouping.is_none() && self.layout.shard_column.is_some();
-        let count = if may_have { self.segments.len() } else { 0 };
-        self.filters.get_or_init(|| (0..count).map(|_| Segment::default()).collect())
-    }
-
-    /// Its filters, or else its segments.
-    fn of_kind(&self, is_filter: bool) -> &[Segment] {
-        if is_filter { self.filters() } else { &self.segments }
-    }
-
-    fn all(&self) -> impl Iterator<Item = &Segment> {
-        self.segments.iter().chain(self.filters())
+        &self.segments[usize::from(digest.shard(self.segments.len() as u16).0)]
     }
 }
 
@@ -343,11 +270,8 @@ impl State {
     fn bytes(&self) -> usize {
         match self {
             State::Absent => 0,
-            State::Loading(it) => {
-                it.copied_bytes + 3 * it.edits.bytes() + size_of_val(&it.keys[..])
-            }
+            State::Loading(gathered) => gathered.copied_bytes + 3 * gathered.edits.bytes(),
             State::Resident(held) => held.bytes(),
-            State::Filter(filter) => size_of::<Filter>() + filter.bits.bytes(),
         }
     }
 }

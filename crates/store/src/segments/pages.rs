@@ -141,7 +141,7 @@ impl Segments {
         let index =
             directory.get(&lookup.index).filter(|it| it.since <= at && it.grouping.is_none())?;
         let (digest, count) = (key.digest(), index.segments.len() as u16);
-        let segment = index.segment_or_filter(digest)?;
+        let segment = Some(index.segment(digest)).filter(|it| it.is_followed.load(Relaxed))?;
         let (bucket, first) = (Bucket::of(digest.shard(count), count), key.columns().next()?);
         let mut prefix =
             SmallVec::<[u8; 32]>::from_slice(&keys::shard_prefix(index.layout.index, bucket));

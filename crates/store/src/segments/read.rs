@@ -109,18 +109,10 @@ impl ListAt<'_> {
         (hash, if is_as_now { held.floor() } else { self.at })
     }
 
-    /// Its length and its hash, if its segment is only a filter, and that knows it to be empty.
-    #[inline]
-    fn if_absent(self, state: &State) -> Option<(usize, KeyHash)> {
-        let State::Filter(filter) = state else { return None };
-        Some((0, filter.absence(self.name.digest, self.at)?))
-    }
-
     /// How many entries it has, and its hash, unless it is not resident at that position.
     #[inline]
     pub fn len(self) -> Option<(usize, KeyHash)> {
-        let state = self.segment.state.read();
-        let State::Resident(held) = &*state else { return self.if_absent(&state) };
+        let State::Resident(held) = &*self.segment.state.read() else { return None };
         let (hash, at) = self.within(held);
         Some((held.len_at(self.name, at)?, hash))
     }
@@ -141,8 +133,7 @@ impl ListAt<'_> {
         };
         loop {
             let found = {
-                let state = self.segment.state.read();
-                let State::Resident(held) = &*state else { return self.if_absent(&state) };
+                let State::Resident(held) = &*self.segment.state.read() else { return None };
                 let (hash, at) = self.within(held);
                 (held.read(self.name, at, seek, piece)?, hash)
             };
@@ -238,8 +229,8 @@ impl Segments {
                 if keys.len() > 1 {
                     prefetch_pages(&located);
                 }
-                for (nth, (key, (_, digest))) in keys.iter().zip(located).enumerate() {
-                    if let Some(segment) = index.segment_or_filter(digest)
+                for (nth, (key, (segment, digest))) in keys.iter().zip(located).enumerate() {
+                    if segment.is_followed.load(Relaxed)
                         && let Some(resident) =
                             self.head(index, (segment, digest, key), (heads, at), buffers)
                     {

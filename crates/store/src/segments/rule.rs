@@ -79,7 +79,7 @@ pub enum Stage {
 }
 
 /// What this worker is to a segment's shard.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug)]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub enum Role {
     /// The cluster's lookups come here.
     Home,
@@ -88,9 +88,6 @@ pub enum Role {
     /// Only its own lookups do. It has the shard on its disk, or it has not.
     Replica,
     Mirror,
-    /// It is only a [filter](super::filter), which a home scans its disk for and the others copy.
-    HomeOfKeys,
-    MirrorOfKeys,
 }
 
 /// One segment, at a review.
@@ -103,18 +100,6 @@ pub struct Standing {
     /// What it takes now.
     pub bytes: usize,
     pub tally: Tally,
-}
-
-impl Standing {
-    /// Its name among the [drops](Plan::drops).
-    pub fn name(&self) -> (IndexId, ShardId, Role) {
-        (self.index, self.shard, self.role)
-    }
-
-    /// Whether both are segments of one index, or both its filters.
-    pub fn is_like(&self, other: &Standing) -> bool {
-        self.index == other.index && self.role.is_filter() == other.role.is_filter()
-    }
 }
 
 /// A segment to load.
@@ -141,13 +126,11 @@ pub struct Room {
 
 #[derive(Default)]
 pub struct Plan {
-    pub drops: Vec<(IndexId, ShardId, Role)>,
+    pub drops: Vec<(IndexId, ShardId)>,
     /// First those that save most for the time that they take.
     pub loads: Vec<Wanted>,
     /// Those of the indexes whose shards are mostly in use.
     pub usuals: Vec<Usual>,
-    /// Whether a segment that is worth loading has no room.
-    pub is_crowded: bool,
 }
 
 /// Whether the `nth` of a batch of `len` lookups counts for a use of its segment.
@@ -158,23 +141,15 @@ pub fn is_use(nth: usize, len: usize) -> bool {
 
 impl Role {
     pub fn is_home(self) -> bool {
-        matches!(self, Role::Home | Role::HomeOfGroups | Role::HomeOfKeys)
-    }
-
-    pub fn is_filter(self) -> bool {
-        matches!(self, Role::HomeOfKeys | Role::MirrorOfKeys)
+        matches!(self, Role::Home | Role::HomeOfGroups)
     }
 
     fn eagerness(self) -> f32 {
-        if matches!(self, Role::Home | Role::HomeOfKeys) { HOME_EAGERNESS } else { EAGERNESS }
+        if self == Role::Home { HOME_EAGERNESS } else { EAGERNESS }
     }
 
     fn byte_cost(self) -> f32 {
-        if matches!(self, Role::Mirror | Role::MirrorOfKeys) {
-            COPIED_BYTE_COST
-        } else {
-            READ_BYTE_COST
-        }
+        if self == Role::Mirror { COPIED_BYTE_COST } else { READ_BYTE_COST }
     }
 }
 
@@ -302,8 +277,7 @@ impl<'a> Ranked<'a> {
         let bytes = (guess as usize).max(standing.bytes);
         // A home's own lookups are among those that come to it.
         let uses = tally.uses.max(usual.uses[0]).max(usual.uses[usize::from(role.is_home())]);
-        let is_scanned = matches!(role, Role::HomeOfGroups | Role::HomeOfKeys);
-        let scan_bytes = if is_scanned { usual.scan_bytes } else { 0.0 };
+        let scan_bytes = if role == Role::HomeOfGroups { usual.scan_bytes } else { 0.0 };
         let (savings, load_cost) =
             (uses * SAVING, LOAD_COST + (guess + scan_bytes) * role.byte_cost());
         let density = (savings - upkeep) / (bytes + 1024) as f32;
@@ -326,11 +300,11 @@ impl<'a> Ranked<'a> {
     }
 }
 
-/// What to do about `all` the segments, with those that are [alike](Standing::is_like) together, if they may take `room`.
+/// What to do about `all` the segments, with those of one index together, if they may take `room`.
 pub fn plan(all: &[Standing], room: Room) -> Plan {
     let (mut plan, mut held, mut wanted) = (Plan::default(), Vec::new(), Vec::new());
     let mut buffer = Vec::new();
-    for shards in all.chunk_by(Standing::is_like) {
+    for shards in all.chunk_by(|a, b| a.index == b.index) {
         let usual = Usual::of(shards, &mut buffer);
         let mut is_tried = [false, true].map(|is_home| {
             shards.iter().any(|it| it.stage == Stage::Loading && it.role.is_home() == is_home)
@@ -339,15 +313,16 @@ pub fn plan(all: &[Standing], room: Room) -> Plan {
             let (ranked, is_tried) =
                 (Ranked::of(standing, &usual), &mut is_tried[usize::from(role.is_home())]);
             match stage {
-                Stage::Resident if ranked.has_stopped_paying() => plan.drops.push(standing.name()),
+                Stage::Resident if ranked.has_stopped_paying() => {
+                    plan.drops.push((standing.index, standing.shard))
+                }
                 Stage::Resident | Stage::Loading => held.push(ranked),
                 Stage::Absent if tally.wait > 0.0 || !ranked.is_worth_loading() => {}
                 Stage::Absent if ranked.bytes == 0 && std::mem::replace(is_tried, true) => {}
                 Stage::Absent => wanted.push(ranked),
             }
         }
-        let is_foreseen = !shards[0].role.is_filter() && usual.uses.iter().any(|&it| it >= 1.0);
-        plan.usuals.extend(is_foreseen.then_some(usual));
+        plan.usuals.extend(usual.uses.iter().any(|&uses| uses >= 1.0).then_some(usual));
     }
     for ranked in [&mut held, &mut wanted] {
         ranked.sort_by(|a, b| b.density.total_cmp(&a.density));
@@ -355,17 +330,14 @@ pub fn plan(all: &[Standing], room: Room) -> Plan {
     let mut taken: usize = held.iter().map(|it| it.bytes).sum();
     let mut drop_worst = |held: &mut Vec<Ranked>| {
         let Ranked { standing, bytes, .. } = held.pop().expect("something takes the room");
-        plan.drops.push(standing.name());
+        plan.drops.push((standing.index, standing.shard));
         bytes
     };
     while taken > room.to_keep {
         taken -= drop_worst(&mut held);
     }
-    let mut loads = Vec::new();
+    let (room, mut loads) = (room.to_load - room.to_load / SLACK_SHARE, Vec::new());
     for ranked @ Ranked { standing, bytes, density, .. } in wanted {
-        // Filters are wanted only once segments have filled their room, and one seldom makes up for a segment. So they take the slack.
-        let is_filter = standing.role.is_filter();
-        let room = room.to_load - if is_filter { 0 } else { room.to_load / SLACK_SHARE };
         let needed = (taken + bytes.max(LEAST_LOAD_BYTES)).saturating_sub(room);
         // One of no known size has only what is free.
         let worse =
@@ -375,14 +347,12 @@ pub fn plan(all: &[Standing], room: Room) -> Plan {
             Some(*freed)
         }));
         let Some(victims) = freed.position(|freed| freed >= needed) else {
-            plan.is_crowded = true;
             continue;
         };
         // Where memory is full, the rates of seldom used segments pass each other by chance. So a change must soon pay for its load.
         let lost: f32 = held.iter().rev().take(victims).map(|it| it.savings - it.upkeep).sum();
-        let is_full = victims > 0 || !is_filter && taken > room - room / SLACK_SHARE;
+        let is_full = victims > 0 || taken > room - room / SLACK_SHARE;
         if is_full && (ranked.savings - ranked.upkeep - lost) * FULL_EAGERNESS < ranked.load_cost {
-            plan.is_crowded = true;
             continue;
         }
         (0..victims).for_each(|_| taken -= drop_worst(&mut held));

@@ -1,7 +1,6 @@
 //! Segments against a replica that is given the same entries.
 
 mod copies;
-mod filters;
 mod groups;
 mod measurements;
 
@@ -41,12 +40,6 @@ struct Rig {
     position: Position,
     rows: BTreeMap<i64, Row>,
     random: StdRng,
-}
-
-impl super::follow::Writing<'_> {
-    fn begin_load(&mut self, index: IndexId, shard: ShardId) -> Option<Load> {
-        self.begin(index, shard, false)
-    }
 }
 
 fn all_there_is() -> Budget {
@@ -403,7 +396,7 @@ fn what_saves_most_for_each_byte_is_held() {
     const MB: usize = 1 << 20;
     let outcome = |all: &[Standing], room| {
         let plan = plan(all, room);
-        let drops = Vec::from_iter(plan.drops.iter().map(|(index, ..)| index.0));
+        let drops = Vec::from_iter(plan.drops.iter().map(|(index, _)| index.0));
         (Vec::from_iter(plan.loads.iter().map(|it| it.index.0)), drops)
     };
     let all = [

@@ -81,8 +81,6 @@ struct Reviewer {
     reported: Instant,
     /// The cores that misses have cost between the last two.
     lost: f32,
-    /// The filters that have taken in too many keys, and are to be loaded again.
-    worn: Vec<(IndexId, ShardId, Role)>,
     /// The room that was last too small, and when.
     shrunk: Option<(usize, Instant)>,
     own_bytes: Gauge,
@@ -171,7 +169,6 @@ impl Reviewer {
             table_replaced: Instant::now(),
             reported: Instant::now(),
             lost: 0.0,
-            worn: Vec::new(),
             shrunk: None,
             own_bytes: host.metric(
                 "store_resident_bytes",
@@ -215,7 +212,7 @@ impl Reviewer {
         let all = self.survey(&self.roles(disk, state), &expected);
         if self.reported.elapsed() >= REPORT_INTERVAL && tracing::enabled!(tracing::Level::DEBUG) {
             self.reported = Instant::now();
-            all.chunk_by(Standing::is_like).for_each(|shards| report(shards, state));
+            all.chunk_by(|a, b| a.index == b.index).for_each(|shards| report(shards, state));
         }
         self.surveyed = all.len();
         let overhead = self.size_table(room, !all.is_empty()) + all.len() * size_of::<Segment>();
@@ -231,10 +228,8 @@ impl Reviewer {
             all.chunk_by(|a, b| a.index == b.index).filter(is_unused).map(|it| it[0].index),
         );
         let (mut writing, directory) = (segments.write(), segments.directory.load_full());
-        plan.drops.append(&mut self.worn);
-        for (index, shard, role) in &plan.drops {
-            let these = directory.get(index).map(|it| it.of_kind(role.is_filter()));
-            let segment = these.and_then(|it| it.get(usize::from(shard.0)));
+        for (index, shard) in &plan.drops {
+            let segment = directory.get(index).and_then(|it| it.segments.get(usize::from(shard.0)));
             segment.inspect(|segment| writing.drop_segment(segment));
         }
         if !unused.is_empty() {
@@ -246,7 +241,7 @@ impl Reviewer {
 
         plan.drops.sort_unstable();
         let kept = all.iter().filter(|it| {
-            it.stage != Stage::Absent && plan.drops.binary_search(&it.name()).is_err()
+            it.stage != Stage::Absent && plan.drops.binary_search(&(it.index, it.shard)).is_err()
         });
         let bytes = |is_own| {
             kept.clone()
@@ -267,8 +262,6 @@ impl Reviewer {
             segments.forecast.expected.lock().clear();
         }
         segments.spare_bytes.store(room.saturating_sub(own + mirrored + overhead), Relaxed);
-        let is_crowded = plan.is_crowded || self.residency == Residency::Churned;
-        segments.is_crowded.store(is_crowded, Relaxed);
         segments.overdraft_bytes.store(room / OVERDRAFT_SHARE, Relaxed);
         (plan, own + mirrored + overhead)
     }
@@ -310,27 +303,20 @@ impl Reviewer {
         let (mut all, mut missed) = (Vec::with_capacity(self.surveyed), 0.0);
         for (&id, index) in &*self.segments.directory.load_full() {
             let expected = expected.get(&id);
-            for (segment, nth) in index.all().zip(0..) {
-                let (is_filter, shard) =
-                    (nth >= index.segments.len(), ShardId((nth % index.segments.len()) as u16));
+            for (segment, shard) in index.segments.iter().zip((0..).map(ShardId)) {
                 let (stage, bytes) = segment.look(oldest);
                 // Most are zero, and reading is far cheaper than swapping.
                 let take =
                     |it: &AtomicU32| if it.load(Relaxed) > 0 { it.swap(0, Relaxed) } else { 0 };
                 let counts = (take(&segment.uses), take(&segment.edits));
-                missed += if stage == Stage::Resident || is_filter { 0.0 } else { counts.0 as f32 };
+                missed += if stage == Stage::Resident { 0.0 } else { counts.0 as f32 };
                 let mut tally = segment.tally.lock();
                 tally.advance(seconds, counts, (stage, bytes));
                 let role = match roles.get(usize::from(shard.0)) {
-                    Some(Role::Home) if is_filter => Role::HomeOfKeys,
-                    _ if is_filter => Role::MirrorOfKeys,
                     Some(Role::Home) if index.grouping.is_some() => Role::HomeOfGroups,
                     role => role.copied().unwrap_or(Role::Mirror),
                 };
-                expected.filter(|_| !is_filter).inspect(|usual| tally.expect(usual, role));
-                if is_filter && segment.is_worn() {
-                    self.worn.push((id, shard, role));
-                }
+                expected.inspect(|usual| tally.expect(usual, role));
                 all.push(Standing { index: id, shard, role, stage, bytes, tally: *tally });
             }
         }
@@ -390,7 +376,7 @@ impl Reviewer {
         let is_unlucky = |_: &&Standing| {
             self.residency == Residency::Churned && self.host.random().is_multiple_of(8)
         };
-        plan.drops.extend(all.iter().filter(is_unlucky).map(Standing::name));
+        plan.drops.extend(all.iter().filter(is_unlucky).map(|it| (it.index, it.shard)));
     }
 }
 
@@ -410,16 +396,10 @@ fn report(shards: &[Standing], state: &ClusterState) {
         let (found, missed) = (rate(&held), rate(&absent));
         format!("{}/{all} {}kB {found:.0}/s, missed {missed:.0}/s", held.len(), bytes / 1000)
     });
-    let kind = if shards[0].role.is_filter() { "filters" } else { "segments" };
-    tracing::debug!(index = %index.id, table = ?table.name, columns = ?index.columns, homes, others, "{kind}");
+    tracing::debug!(index = %index.id, table = ?table.name, columns = ?index.columns, homes, others, "segments");
 }
 
 impl Segment {
-    fn is_worn(&self) -> bool {
-        self.is_followed.load(Relaxed)
-            && matches!(&*self.state.read(), State::Filter(it) if it.bits.is_worn())
-    }
-
     /// Its stage and its size, once it has forgotten what came before the `oldest` position.
     pub(super) fn look(&self, oldest: Option<Position>) -> (Stage, usize) {
         if !self.is_followed.load(Relaxed) {
@@ -435,7 +415,7 @@ impl Segment {
         let stage = match *state {
             State::Absent => Stage::Absent,
             State::Loading(_) => Stage::Loading,
-            State::Resident(_) | State::Filter(_) => Stage::Resident,
+            State::Resident(_) => Stage::Resident,
         };
         (stage, state.bytes())
     }

@@ -30,14 +30,6 @@ fn group_zero(selection: Selection) -> Lookup {
     Lookup { index: BY_GROUP, target, selection: Arc::new(selection) }
 }
 
-fn by_id(id: i64) -> Lookup {
-    Lookup {
-        index: BY_ID,
-        target: Target::Key(Key::of([Value::Int(id)])),
-        selection: Arc::default(),
-    }
-}
-
 #[test]
 fn replicas_follow_writes_added_columns_and_built_and_dropped_indexes() {
     let mut world = World::new(5, 1);
@@ -130,83 +122,27 @@ fn a_read_waits_for_replicas_that_are_applying_a_large_entry() {
 #[test]
 fn a_worker_mirrors_the_shards_that_it_reads_and_keeps_them_true_under_writes() {
     let mut world = World::new(5, 5);
+    let lookup = |id| {
+        let target = Target::Key(Key::of([Value::Int(id)]));
+        Lookup { index: BY_ID, target, selection: Arc::default() }
+    };
     let mut resident_after = |reads: i64| {
         let at = world.position();
         world.on(1, async move |node| {
-            node.lookup(at, (0..reads).map(by_id).collect(), Priority::Miss).await.unwrap()
+            node.lookup(at, (0..reads).map(lookup).collect(), Priority::Miss).await.unwrap()
         });
         world.run_for(2 * SECOND);
         let (at, contents) = world.model.borrow().latest().unwrap();
         let pages = world.on(1, async move |node| {
             node.stream.wait_for(at).await;
-            Vec::from_iter((0..model::IDS).map(|id| node.shards.segments().select(&by_id(id), at)))
+            Vec::from_iter((0..model::IDS).map(|id| node.shards.segments().select(&lookup(id), at)))
         });
         let resident = (0..).zip(pages).filter_map(|(id, page)| Some((id, page?.0.found.rows)));
-        resident.map(|(id, rows)| assert_eq!(rows, contents.expected(&by_id(id)))).count()
+        resident.map(|(id, rows)| assert_eq!(rows, contents.expected(&lookup(id)))).count()
     };
     // It has a replica of three shards in five.
     let counts = [model::IDS, model::IDS, 0].map(&mut resident_after);
     assert_eq!(counts[1..], [model::IDS as usize; 2]);
-}
-
-#[test]
-fn a_worker_with_no_room_for_an_index_learns_which_keys_it_lacks() {
-    let mut world = World::with_wide_rows(5, 6);
-    world.on(1, async |node| {
-        let mut rival = node.memory.pool().cache(1000, || ());
-        rival.report(node.memory.limit());
-        std::mem::forget(rival);
-    });
-    let mut rounds = 0;
-    world.until("nearly all absent keys have long been known to be", |world| {
-        let (at, contents) = world.model.borrow().latest().unwrap();
-        let absent = model::IDS as usize - contents.rows.len();
-        let known = world.on(1, async move |node| {
-            let lookups = Vec::from_iter((0..model::IDS).map(by_id));
-            node.lookup(at, lookups, Priority::Miss).await.unwrap();
-            node.stream.wait_for(at).await;
-            let select = |id| Some((id, node.shards.segments().select(&by_id(id), at)?.0));
-            Vec::from_iter((0..model::IDS).filter_map(select))
-        });
-        known.iter().for_each(|(id, it)| assert_eq!(it.found.rows, contents.expected(&by_id(*id))));
-        let empty = known.iter().filter(|(_, page)| page.found.rows.is_empty()).count();
-        assert!(2 * (known.len() - empty) < contents.rows.len(), "most rows have no room");
-        rounds += usize::from(10 * empty >= 8 * absent);
-        rounds == 5
-    });
-    assert!(world.on(1, async |node| node.has_used("store.filter")));
-}
-
-#[test]
-fn segments_reach_a_large_entry_for_whoever_needs_it() {
-    let mut world = World::new(3, 5);
-    let resident = move |node: &world::Node, at| {
-        let select = |id| node.shards.segments().select(&by_id(id), at);
-        Vec::from_iter((0..model::IDS).filter_map(|id| Some((id, select(id)?.0.found.rows))))
-    };
-    world.until("all is resident", |world| {
-        let at = world.position();
-        world.on(1, async move |node| {
-            let lookups = (0..model::IDS).map(by_id).collect();
-            node.lookup(at, lookups, Priority::Miss).await.unwrap();
-            resident(&node, at).len() == model::IDS as usize
-        })
-    });
-    world.model.borrow_mut().pause = true;
-    world.until("the writer rests", |world| world.model.borrow().paused);
-    world.machines[1].thread_delay_ms.store(500, Relaxed);
-    world.model.borrow_mut().burst = Some(400);
-    let before = world.position();
-    world.until("the entry is committed", |world| world.position() > before);
-    let (at, contents) = world.model.borrow().latest().unwrap();
-    let (early, found) = world.on(1, async move |node| {
-        node.stream.wait_for(at).await;
-        let early = resident(&node, at);
-        node.shards.segments().reach(at).await;
-        (early, resident(&node, at))
-    });
-    assert_eq!([early.len(), found.len()], [0, model::IDS as usize]);
-    found.into_iter().for_each(|(id, rows)| assert_eq!(rows, contents.expected(&by_id(id))));
 }
 
 #[test]
