@@ -31,6 +31,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 use weir_cluster::{Command, FORMAT_OF_HOLDERS, Placement};
 use weir_net::{Address, Endpoint};
+use weir_planted::Bug;
 use weir_types::{Error, SqlState};
 
 use super::leadership::Leadership;
@@ -143,6 +144,10 @@ fn named_by(placement: &Placement) -> Vec<Address> {
 impl Leadership {
     /// Feeds the holders until it is dropped, and begins the rule once one of them has a copy.
     pub(super) async fn keep_holders(&self, endpoint: &Endpoint) {
+        // The rule would make up for these, which it cannot do in a cluster of an earlier format.
+        if Bug::AcknowledgeBeforeSync.is_planted() || Bug::FlushPastEveryCopy.is_planted() {
+            return std::future::pending().await;
+        }
         let ledger = &self.member.ledger;
         // Until it has applied an entry of its own, it cannot tell which copies are of its history.
         loop {
