@@ -35,11 +35,15 @@ The first design for serving views ended after `3a4b18c`, whose `ARCHITECTURE.md
 - [the-cost-of-a-cold-miss](the-cost-of-a-cold-miss.md): what a miss asks of other workers, why little of it can be spared, and when a home is hedged.
 - [the-first-design-at-scale](the-first-design-at-scale.md): runs on 200 and 1,000 workers before partial state, real and simulated. **Superseded** by [on-separate-machines](on-separate-machines.md).
 - [where-the-time-goes](where-the-time-goes.md): each phase of the run at full size, beside its limit, and what the machines did meanwhile.
+- [holding-a-rate-at-size](holding-a-rate-at-size.md): twelve machines and the full size through a backfill and a lost worker, and what stands in the way.
 - [on-separate-machines](on-separate-machines.md): every run of the hard site on 6 to 50 machines, and what each broke.
 - [referrals](referrals.md): when all workers turn to the leader, it passes most of them on to each other.
 - [formats-and-upgrades](formats-and-upgrades.md): backups are read by name, old folders go through the old binary, and each value is written in the oldest format that holds it.
 - [suspicions-in-the-cluster](suspicions-in-the-cluster.md): what else an audit suspected of the log, the store and the commands, and what was found.
 - [copies-of-the-log](copies-of-the-log.md): three workers keep what the voters keep, so a lost log comes back however far apart the workers stopped.
+- [holders](holders.md): a write is acknowledged only once one worker has synced it too.
+- [two-lanes-of-writes](two-lanes-of-writes.md): the slower of two replicas paces only bulk writes.
+- [a-slow-relay](a-slow-relay.md): workers go around a slow parent in the stream.
 - [a-tail-of-the-log-on-each-worker](a-tail-of-the-log-on-each-worker.md): workers that stopped at different writes can restart a lost log. **Superseded** by [copies-of-the-log](copies-of-the-log.md).
 - [a-folder-is-one-replica](a-folder-is-one-replica.md): a worker's id is in its store and its location in the log, so it keeps its shards when it moves.
 - [telling-a-copy](telling-a-copy.md): a file that holds its own time of creation shows that a folder is a copy.
@@ -64,6 +68,10 @@ The first design for serving views ended after `3a4b18c`, whose `ARCHITECTURE.md
 - [sorted-files](sorted-files.md): loads, backfills and copies of shards are sorted outside the engine, and written once.
 - [bulk-at-full-size](bulk-at-full-size.md): what loads, backfills and copies would have met on 50 workers, and reads from a real disk.
 - [copying-a-large-shard](copying-a-large-shard.md): overlapping the steps of a shard's copy. **Undone:** it overloaded the full cluster.
+- [parcels-at-the-bottom](parcels-at-the-bottom.md): why a copy is no longer rewritten, and when it still is.
+- [spreading-nulls](spreading-nulls.md): entries that start with NULL go to the shard of their second column.
+- [segments-before-cells](segments-before-cells.md): large entries no longer send lookups past the segments.
+- [filters-of-keys](filters-of-keys.md): Bloom filters for indexes that do not fit. **Undone:** no gain was seen.
 - [splitting-shards](splitting-shards.md): the number of shards doubles at one entry, and the rows follow later.
 - [backing-up-in-shares](backing-up-in-shares.md): many sessions read one position, each from some of the shards.
 - [large-updates](large-updates.md): an `UPDATE` or a `DELETE` of millions of rows is staged as a load is.
@@ -86,6 +94,9 @@ The first design for serving views ended after `3a4b18c`, whose `ARCHITECTURE.md
 - [who-follows-an-operator](who-follows-an-operator.md): why late keys fed an overload, and the tolls and crews that spare most workers an operator. **Mostly superseded** by [the-rule-of-upkeep](the-rule-of-upkeep.md) and [owners](owners.md).
 - [the-rule-of-upkeep](the-rule-of-upkeep.md): each key is charged for its own changes, so following it never costs more than computing it again.
 - [owners](owners.md): one rule says who holds a key, and heavy keys have two owners and checkpoints.
+- [turns-of-heavy-keys](turns-of-heavy-keys.md): a key with a reader waits for no other work.
+- [paying-for-heavy-lookups](paying-for-heavy-lookups.md): a flow is charged for the heavy work that its lookups cause.
+- [largest-keys-of-the-site](largest-keys-of-the-site.md): why some of the site's views fail their first reads.
 - [workers-apart](workers-apart.md): workers at different positions replay no changes for a read, so an overload does not feed itself; and what following costs.
 - [preparing-heavy-keys](preparing-heavy-keys.md): finding and computing them on all cores, hurrying those that readers wait for, and five causes of stalls.
 - [restoring-heavy-keys](restoring-heavy-keys.md): why checkpoints were lost under writes, and how keys catch up together.
@@ -114,6 +125,8 @@ The first design for serving views ended after `3a4b18c`, whose `ARCHITECTURE.md
 - [counting-rows-beside-postgresql](counting-rows-beside-postgresql.md): a fuzzer counts the rows that statements read, and the first figures.
 - [a-table-to-prefetch](a-table-to-prefetch.md): the caches have a table of our own, in which a batch of lookups waits for memory twice.
 - [idle-time](idle-time.md): background work gets what clients leave, with a floor; and what else a migration and an overload cost.
+- [one-budget](one-budget.md): all bulk work shares one budget, set by idle time. It replaces the throttles of the last entry.
+- [stages-of-a-wait](stages-of-a-wait.md): what a read waits for, and pacing links by a ping.
 - [work-aside](work-aside.md): costly rows, large plans and long statements move to threads that serve no client.
 - [ordered-cursors](ordered-cursors.md): one planner and one evaluator for views and one-off queries, with no statistics. **Partly superseded** by [a bug fix](bugs/new-a-select-kept-other-rows-than-its-subquery.md).
 - [holes-are-data](holes-are-data.md): one protocol for fills and changes, in place of two. **Superseded** by [pulling-answers](pulling-answers.md).
@@ -257,6 +270,7 @@ The first design for serving views ended after `3a4b18c`, whose `ARCHITECTURE.md
 - [three-hundred-views](three-hundred-views.md): checking 300 views without modelling each.
 - [what-the-fuzzer-found](what-the-fuzzer-found.md): random views against PostgreSQL, and the bugs that they showed.
 - [testing-histories](testing-histories.md): random transactions and migrations against PostgreSQL, and which planted bugs that finds.
+- [ways-of-sending](ways-of-sending.md): each transaction is sent in every way that a driver can, beside rivals.
 - [judging-statements-that-wait](judging-statements-that-wait.md): how the test of histories judges a reply from before a wait for a lock.
 - [which-checks-to-merge](which-checks-to-merge.md): what each checker and fault injector does that no other can.
 - [second-reading-of-tests](second-reading-of-tests.md): which changed tests had become weaker, and what restores them.

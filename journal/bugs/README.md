@@ -5,20 +5,20 @@ The [known issues](../../docs/known-issues.md) list those that users can still m
 
 | Component | Bugs | Open or partly fixed |
 |---|--:|--:|
-| [The log and its voters](#the-log-and-its-voters) | 46 | 4 |
+| [The log and its voters](#the-log-and-its-voters) | 47 | 3 |
 | [Workers, placement and the network](#workers-placement-and-the-network) | 28 | 2 |
-| [The store and its disks](#the-store-and-its-disks) | 64 | 8 |
-| [Views and caches](#views-and-caches) | 42 | 10 |
+| [The store and its disks](#the-store-and-its-disks) | 65 | 5 |
+| [Views and caches](#views-and-caches) | 43 | 3 |
 | [SQL: planning, expressions and types](#sql-planning-expressions-and-types) | 70 | 1 |
-| [Transactions, locks and sequences](#transactions-locks-and-sequences) | 88 | 5 |
-| [Migrations and large writes](#migrations-and-large-writes) | 126 | 10 |
+| [Transactions, locks and sequences](#transactions-locks-and-sequences) | 90 | 4 |
+| [Migrations and large writes](#migrations-and-large-writes) | 126 | 9 |
 | [Sessions and the client protocol](#sessions-and-the-client-protocol) | 52 | 1 |
 | [Memory](#memory) | 51 | 5 |
 | [Roles and security](#roles-and-security) | 35 | 0 |
 | [Backups and dumps](#backups-and-dumps) | 39 | 2 |
 | [`weir migrate`](#weir-migrate) | 12 | 0 |
 | [Upgrades](#upgrades) | 12 | 0 |
-| [Following PostgreSQL](#following-postgresql) | 95 | 5 |
+| [Following PostgreSQL](#following-postgresql) | 98 | 5 |
 | [Tests, the build and the example](#tests-the-build-and-the-example) | 5 | 0 |
 
 A bug's number tells where it was found. Lists 1 to 6 were found at `22a265a`: 1 lost data, 2 gave wrong answers, 3 crashed a node or let someone in, 4 failed or starved migrations and views,
@@ -51,6 +51,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [20.2](20.2-part-of-a-proof.md): One clean stop let voters on empty folders go on without the last writes
 - [20.3](20.3-receipts-showed-a-loss.md): Voters logged that their disks had gone back, and went on
 - [20.4](20.4-voters-on-snapshots-lose-the-last-writes.md) (**open**): Voters on snapshots lose the last writes after a crash of all
+- [20.4](20.4-snapshots-lost-the-last-writes.md): Voters on snapshots lost the last writes
 - [20.5](20.5-copy-of-the-log-was-deleted.md): A returning worker deleted the only copy of a write
 - [20.7](20.7-clean-stop-voided-the-receipt.md): SIGTERM voided a voter's receipt
 - [20.10](20.10-full-worker-kept-the-log-down.md): One worker with a full disk kept the log down after a reboot
@@ -61,7 +62,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [K8](K8-force-does-not-say-what-is-lost.md)†: `weir force-recovery` did not say which writes it gave up
 - [blank-payloads](new-blank-payloads.md): Raft is given entries with blank payloads
 - [blank-voters-wait-for-a-blank-worker](new-blank-voters-wait-for-a-blank-worker.md): Voters with empty disks never went on if one worker's was empty too
-- [clean-reboot-beside-a-dead-voter](new-clean-reboot-beside-a-dead-voter.md) (**open**): A clean reboot beside a dead voter stops the log if no worker keeps running
+- [clean-reboot-beside-a-dead-voter](new-clean-reboot-beside-a-dead-voter.md): A clean reboot beside a dead voter stops the log if no worker keeps running
 - [cut-log-loses-writes-in-silence](new-cut-log-loses-writes-in-silence.md)†: A lone voter whose log was cut short dropped acknowledged writes in silence
 - [drained-workers-hold-up-an-epoch](new-drained-workers-hold-up-an-epoch.md): Workers that had been drained and stopped kept a new epoch from changing the schema
 - [ended-history-won-by-the-clock](new-ended-history-won-by-the-clock.md): A node of an ended history could prevail, if clocks had been ahead
@@ -145,7 +146,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [drop-frees-nothing-on-a-full-disk](new-drop-frees-nothing-on-a-full-disk.md) (**open**): `DROP` frees nothing on a disk that another program has kept full
 - [folder-not-synced](new-folder-not-synced.md): A node's new folder was not synced into its parent
 - [full-and-damaged-stores-wait](new-full-and-damaged-stores-wait.md): A full store and a damaged one waited for each other
-- [full-store-never-opened](new-full-store-never-opened.md) (**open**): A store whose own files have filled its disk never opens again
+- [full-store-never-opened](new-full-store-never-opened.md): A store whose own files have filled its disk never opens again
 - [held-room-is-given-away](new-held-room-is-given-away.md): Each flush on a tight disk let another program take the room that the store held
 - [large-row-on-a-slow-link](new-large-row-on-a-slow-link.md): On a slow link, a shard with a large row could never be copied
 - [large-worker-refills-slowly](new-large-worker-refills-slowly.md): A worker that lost its disk was not healthy again within 30 s
@@ -156,15 +157,16 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [parcel-into-damage](new-parcel-into-damage.md): A large entry or a load stopped a damaged store from following the log
 - [paused-compactions-stop-backfills](new-paused-compactions-stop-backfills.md): One worker's paused compactions stopped every backfill and staged load
 - [provisional-store-fails-again](new-provisional-store-fails-again.md): Two stores of three that failed again while they were being replaced waited for each other
-- [replacement-fills-the-other-disks](new-replacement-fills-the-other-disks.md) (**open**): Replacing a worker fills the disks of the others
+- [replacement-fills-the-other-disks](new-replacement-fills-the-other-disks.md): Replacing a worker fills the disks of the others
 - [restart-ended-the-worker](new-restart-ended-the-worker.md): A worker that was to restart itself exited instead
-- [restore-keeps-an-orphan](new-restore-keeps-an-orphan.md) (**open**): A restore keeps an orphan under a valid foreign key
+- [restore-keeps-an-orphan](new-restore-keeps-an-orphan.md): A restore keeps an orphan under a valid foreign key
 - [rewrite-is-as-slow-as-its-store-grows](new-rewrite-is-as-slow-as-its-store-grows.md): A damaged store was rewritten about as slowly as it grew
 - [salvage-emptied-a-damaged-store](new-salvage-emptied-a-damaged-store.md): `weir salvage` replaced a damaged store by an empty one
 - [salvage-lost-rows-whose-key-changed](new-salvage-lost-rows-whose-key-changed.md) (**partly fixed**): The salvage recipe lost rows whose key the damaged write had changed
 - [salvage-of-a-replaced-worker](new-salvage-of-a-replaced-worker.md): The salvage recipe could pick a worker that had none of a damaged shard's rows
 - [salvage-shifted-columns](new-salvage-shifted-columns.md): `weir salvage --checkpoint` printed the old columns after a migration
 - [salvage-undid-a-write-in-sound-shards](new-salvage-undid-a-write-in-sound-shards.md): The salvage recipe undid a `DELETE` in sound shards
+- [salvage-undid-later-deletes](new-salvage-undid-later-deletes.md): `weir salvage` brought back rows that were deleted after the damaged write
 - [second-replica-overflows](new-second-replica-overflows.md): A second replica could fill its disk while the first was being replaced, and no `DROP` reached either
 - [shards-were-sent-to-a-full-disk](new-shards-were-sent-to-a-full-disk.md): The shards of a dead or draining worker were sent to a full disk
 - [slow-repair-outlasts-the-simulator](new-slow-repair-outlasts-the-simulator.md): A stale store was copied only after its peers had read everything, and two waited for each other
@@ -197,13 +199,13 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [10.9](10.9-next-maximum-has-another-spelling.md)†: The next `max` could have another spelling than its query gives
 - [12.1](12.1-circular-view-kills-every-worker.md)†: A view that used itself killed every worker, and again after each restart
 - [24.10](24.10-lagging-worker-prepares-no-keys.md) (**open**): A view's heavy keys are not prepared if its worker lags
-- [25.1](25.1-ranking-stuck-after-a-burst.md) (**open**): A ranking stays unreadable long after a burst of writes
-- [25.2](25.2-nested-aggregate-scans-for-each-row.md) (**open**): Under an aggregate of aggregates, each written row scans a join
-- [25.5](25.5-costly-keys-block-the-other-keys.md) (**open**): Costly keys that nobody wants block a view's other heavy keys
-- [25.6](25.6-restarted-owners-wait-for-the-voters.md) (**open**): Restarted owners hang reads while the voters are down
-- [25.7](25.7-truncated-key-waits-for-its-old-rows.md) (**open**): A key that has been emptied waits for its old rows
-- [25.8](25.8-overload-of-many-views-is-queued.md) (**open**): An overload of many views is queued, not refused
-- [25.9](25.9-restart-computes-keys-above-a-max.md) (**open**): A restart computes saved keys above a `max` again
+- [25.1](25.1-ranking-stuck-after-a-burst.md): A ranking stays unreadable long after a burst of writes
+- [25.2](25.2-nested-aggregate-scans-for-each-row.md): Under an aggregate of aggregates, each written row scans a join
+- [25.5](25.5-costly-keys-block-the-other-keys.md): Costly keys that nobody wants block a view's other heavy keys
+- [25.6](25.6-restarted-owners-wait-for-the-voters.md): Restarted owners hang reads while the voters are down
+- [25.7](25.7-truncated-key-waits-for-its-old-rows.md): A key that has been emptied waits for its old rows
+- [25.8](25.8-overload-of-many-views-is-queued.md): An overload of many views is queued, not refused
+- [25.9](25.9-restart-computes-keys-above-a-max.md): A restart computes saved keys above a `max` again
 - [25.10](25.10-unread-count-of-sparse-ids.md) (**open**): An unread count of time-based ids reads every unread row
 - [abandoned-keys-starve-other-views](new-abandoned-keys-starve-other-views.md)†: Heavy keys whose readers had left kept those of other views waiting
 - [computed-key-gets-another-keys-error](new-computed-key-gets-another-keys-error.md): A read whose key is a costly expression gets another key's error
@@ -217,6 +219,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [stored-maximum-of-a-new-column](new-stored-maximum-of-a-new-column.md): A view's `min` or `max` missed what its own block wrote to a new column
 - [stored-row-passes-the-limit](new-stored-row-passes-the-limit.md): A stored table could have rows that are too large for a small worker
 - [storm-on-a-max-never-warms](new-storm-on-a-max-never-warms.md)†: A crowd on a cold view with a `max` was never served, and the workers stayed busy after it had left
+- [threshold-view-is-not-prepared](new-threshold-view-is-not-prepared.md): The groups past a threshold were neither kept nor prepared
 - [tie-between-spellings](new-tie-between-spellings.md): A top-k over a materialized view kept `1.0` for one read and `1.00` for another
 - [view-drops-rows-that-weir-refuses](new-view-drops-rows-that-weir-refuses.md)†: A view with a computed key left out a row for which Weir refuses that expression
 - [view-misses-a-new-collation](new-view-misses-a-new-collation.md)†: A view that was built beside a change of collation kept the old one
@@ -320,7 +323,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [19.1](19.1-pipeline-reads-from-before-its-lock.md): A pipeline read from before its advisory lock
 - [19.2](19.2-batch-misses-an-acknowledged-row.md): A batch that began with a view missed an acknowledged row
 - [19.4](19.4-ids-drawn-before-the-lock.md): Ids and times were taken before the lock that orders them
-- [19.8](19.8-cursor-gives-a-later-row.md) (**open**): A `SKIP LOCKED` cursor gives a row from after its `DECLARE`
+- [19.8](19.8-cursor-gives-a-later-row.md): A `SKIP LOCKED` cursor gives a row from after its `DECLARE`
 - [19.11](19.11-block-waits-by-its-last-timeout.md): A block that arrived whole waited by its last timeout
 - [21.1](21.1-queue-for-a-row-stops-the-leader.md): A queue for one row stopped the leader
 - [21.2](21.2-queue-for-a-table-freezes-the-workers.md): A queue for a table's lock froze the workers
@@ -337,6 +340,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [conflicting-batch-called-unavailable](new-conflicting-batch-called-unavailable.md): A batch that cannot be run again after a conflict gets `57P03` in a healthy cluster
 - [create-as-leaves-currval](new-create-as-leaves-currval.md)†: `CREATE TABLE AS` left `currval` behind
 - [currval-in-returning-of-another-row](new-currval-in-returning-of-another-row.md): `currval` in `RETURNING` or `ON CONFLICT` could still be another row's
+- [currval-saw-a-later-draw](new-currval-saw-a-later-draw.md): `currval` gave a value that its row drew later
 - [cursor-gives-rows-out-of-order](new-cursor-gives-rows-out-of-order.md): A serializable `SKIP LOCKED` cursor gave rows out of their order
 - [cursor-left-behind-by-a-move](new-cursor-left-behind-by-a-move.md): A transaction saw two states of a table, one through a cursor on a view that it had made
 - [deferred-key-conflict-is-not-40001](new-deferred-key-conflict-is-not-40001.md): A block that lost a conflict at its deferred keys got `57P03`
@@ -383,6 +387,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [two-draws-pass-a-restart](new-two-draws-pass-a-restart.md): `setval` and a foreign key's default missed a `RESTART` that was under way
 - [unknown-write-lands-late](new-unknown-write-lands-late.md)†: A write that had ended in `40003` took effect after its client had checked
 - [unread-lock-calls](new-unread-lock-calls.md): A lock whose result nothing read was not taken
+- [values-from-before-a-holder-that-rolled-back](new-values-from-before-a-holder-that-rolled-back.md): A statement kept an id or a time from before its wait, if the row's holder rolled back
 - [weak-locks-outlived-their-statements](new-weak-locks-outlived-their-statements.md): A transaction kept, or relied on, locks on relations that it should have given up
 
 ## Migrations and large writes
@@ -434,7 +439,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [24.7](24.7-dropped-partial-index.md): A dropped partial index blocked its migration, or came back
 - [24.8](24.8-small-copy-waits.md): A COPY of one row waited for a whole migration
 - [24.9](24.9-new-child-table-gets-a-deadlock.md): A new child table got 40P01 during its parent's rewrite
-- [24.11](24.11-long-key-stands-at-99-percent.md) (**open**): The backfill of a long key stands at 99%
+- [24.11](24.11-long-key-stands-at-99-percent.md): The backfill of a long key stands at 99%
 - [K20](K20-load-fails-its-writers.md)†: A transaction got `40001` if a staged `COPY` into its table ended
 - [advisory-lock-beside-a-change-of-schema](new-advisory-lock-beside-a-change-of-schema.md): A block that waited for an advisory lock got `40001` beside unrelated DDL
 - [bystander-refused-for-a-copy](new-bystander-refused-for-a-copy.md): With any worker down, an everyday statement could fail open writers on the others
@@ -809,12 +814,15 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [new-column-changes-its-type](new-new-column-changes-its-type.md)†: A followed column kept the text of a type that it had for a moment
 - [new-partition-lends-its-default](new-new-partition-lends-its-default.md)†: A new partition lent its default to the rows of the others
 - [odd-default-stops-every-table](new-odd-default-stops-every-table.md)†: One default that could not be converted to UTF-8 stopped all followed tables
+- [one-setting-refused-every-read](new-one-setting-refused-every-read.md): One setting of the upstream had a follower refuse every read
 - [other-publication-shifts-columns](new-other-publication-shifts-columns.md)†: Another table's publication shifted a table's columns
 - [queue-for-a-table-of-another-owner](new-queue-for-a-table-of-another-owner.md): Weir kept queuing for a table that it could not publish
 - [reader-of-a-followed-table-gets-40001](new-reader-of-a-followed-table-gets-40001.md): A transaction that only read got `40001` at a followed table
 - [reconnection-waits-for-a-hung-upstream](new-reconnection-waits-for-a-hung-upstream.md)†: A new connection string waited for the old server
 - [renamed-label-hangs-its-table](new-renamed-label-hangs-its-table.md)†: A renamed label left its table unreadable
+- [replay-lsn-passed-a-migration](new-replay-lsn-passed-a-migration.md): `pg_last_wal_replay_lsn()` passed a migration that Weir had not applied
 - [replica-identity-is-not-given-back](new-replica-identity-is-not-given-back.md)†: The upstream refused updates for good once an identity index had been renamed
+- [restored-upstream-passed-for-a-lost-slot](new-restored-upstream-passed-for-a-lost-slot.md): A restored upstream passed for one that had lost its slot
 - [root-published-for-a-moment](new-root-published-for-a-moment.md)†: A followed partition lost writes while its root was published for a moment
 - [same-expression-stops-a-partitioned-table](new-same-expression-stops-a-partitioned-table.md): Same expression stops a partitioned table
 - [second-host-stopped-a-worker-of-0-3](new-second-host-stopped-a-worker-of-0-3.md): A second host stopped a follower that went back to 0.3
