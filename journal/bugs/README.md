@@ -5,10 +5,10 @@ The [known issues](../../docs/known-issues.md) list those that users can still m
 
 | Component | Bugs | Open or partly fixed |
 |---|--:|--:|
-| [The log and its voters](#the-log-and-its-voters) | 47 | 3 |
+| [The log and its voters](#the-log-and-its-voters) | 46 | 2 |
 | [Workers, placement and the network](#workers-placement-and-the-network) | 28 | 2 |
 | [The store and its disks](#the-store-and-its-disks) | 65 | 5 |
-| [Views and caches](#views-and-caches) | 43 | 3 |
+| [Views and caches](#views-and-caches) | 43 | 4 |
 | [SQL: planning, expressions and types](#sql-planning-expressions-and-types) | 70 | 1 |
 | [Transactions, locks and sequences](#transactions-locks-and-sequences) | 90 | 4 |
 | [Migrations and large writes](#migrations-and-large-writes) | 126 | 9 |
@@ -50,7 +50,6 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [16.2](16.2-voters-on-other-folders.md): After a crash of all nodes, voters on empty or copied folders went on without the last writes
 - [20.2](20.2-part-of-a-proof.md): One clean stop let voters on empty folders go on without the last writes
 - [20.3](20.3-receipts-showed-a-loss.md): Voters logged that their disks had gone back, and went on
-- [20.4](20.4-voters-on-snapshots-lose-the-last-writes.md) (**open**): Voters on snapshots lose the last writes after a crash of all
 - [20.4](20.4-snapshots-lost-the-last-writes.md): Voters on snapshots lost the last writes
 - [20.5](20.5-copy-of-the-log-was-deleted.md): A returning worker deleted the only copy of a write
 - [20.7](20.7-clean-stop-voided-the-receipt.md): SIGTERM voided a voter's receipt
@@ -200,7 +199,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [12.1](12.1-circular-view-kills-every-worker.md)†: A view that used itself killed every worker, and again after each restart
 - [24.10](24.10-lagging-worker-prepares-no-keys.md) (**open**): A view's heavy keys are not prepared if its worker lags
 - [25.1](25.1-ranking-stuck-after-a-burst.md): A ranking stays unreadable long after a burst of writes
-- [25.2](25.2-nested-aggregate-scans-for-each-row.md): Under an aggregate of aggregates, each written row scans a join
+- [25.2](25.2-nested-aggregate-scans-for-each-row.md) (**partly fixed**): Under an aggregate of aggregates, each written row scans a join
 - [25.5](25.5-costly-keys-block-the-other-keys.md): Costly keys that nobody wants block a view's other heavy keys
 - [25.6](25.6-restarted-owners-wait-for-the-voters.md): Restarted owners hang reads while the voters are down
 - [25.7](25.7-truncated-key-waits-for-its-old-rows.md): A key that has been emptied waits for its old rows
