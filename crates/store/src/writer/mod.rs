@@ -193,6 +193,7 @@ impl Writer {
         }
         let moved = old.placement.version != state.placement.version
             && self.follow_placement(&old, &mut batch);
+        let has_released = !entry.commands.is_empty() && self.release_what_is_read();
 
         let parcel = match parcel {
             None => self.write_changes(&entry.changes, &mut batch),
@@ -210,7 +211,7 @@ impl Writer {
         // A new replica is to be given what has been staged so far.
         let may_be_copied = placement_changed && state.loads().next().is_some();
         let may_have_withheld = self.withheld.bytes() > 0 && !entry.changes.is_empty();
-        let has_writes = !batch.is_empty() || parcel.is_some() || may_have_withheld;
+        let has_writes = !batch.is_empty() || parcel.is_some() || may_have_withheld || has_released;
         if !has_writes && !catalog_changed && !moved && !now_relied_on && !may_be_copied {
             return if placement_changed { self.publish() } else { self.history.extend(position) };
         }

@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Included, Unbounded};
 
 use bytes::Bytes;
-use weir_plan::{Catalog, ForeignKey, Index};
+use weir_cluster::ClusterState;
+use weir_plan::ForeignKey;
 use weir_types::{IndexId, ShardId};
 
 use super::{Condition, Writer};
@@ -149,11 +150,23 @@ impl Writer {
 
     /// Likewise for all the shards of an index that has just been declared, unless it is read before it is complete.
     pub(super) fn withhold_index(&mut self, index: IndexId) {
-        let catalog = &self.state.catalog;
-        if catalog.index(index).is_some_and(|index| !is_read_by_constraint(index, catalog)) {
+        if !may_be_read(index, &self.state) {
             let shards = Vec::from_iter(self.holdings.all().keys().copied());
             shards.into_iter().for_each(|shard| self.withhold(index, shard));
         }
+    }
+
+    /// Writes all the rows of the indexes that writers may read from now on, and says whether there were any.
+    pub(super) fn release_what_is_read(&mut self) -> bool {
+        let (state, mut is_any) = (&self.state, false);
+        for (header, part) in &mut self.withheld.parts {
+            let (index, _) = keys::part_of(header);
+            if state.is_backfilling(index) && may_be_read(index, state) {
+                (part.empty_from, is_any) = (None, true);
+            }
+        }
+        while is_any && self.release_some() {}
+        is_any
     }
 
     /// Stops withholding rows where an inflow is about to write those that bring it to `cursors`.
@@ -186,11 +199,15 @@ impl Writer {
 }
 
 /// Writers look in an unfinished index for a duplicate, and for the rows that refer by a key which has no other.
-fn is_read_by_constraint(index: &Index, catalog: &Catalog) -> bool {
+/// The constraint may be in the catalog, or still in any migration.
+fn may_be_read(index: IndexId, ClusterState { catalog, migrations, .. }: &ClusterState) -> bool {
+    let Some(index) = catalog.index(index) else { return true };
     let relies_on_it = |key: &ForeignKey| {
         index.leads_with(&key.columns)
             && !catalog.index_for_key(index.table, key).is_some_and(|it| it.ready)
     };
+    let mut pending = migrations.values().flat_map(|it| &it.migration.constraints);
     index.is_exclusive()
+        || pending.any(|it| it.tables(catalog).any(|table| table == index.table))
         || catalog.table(index.table).is_some_and(|it| it.foreign_keys.iter().any(relies_on_it))
 }
