@@ -20,8 +20,6 @@ pub(crate) struct Version {
     pub nth: u32,
     /// Whether a write has deleted the row or changed one of its keys, whatever later ones have put in its place.
     pub has_lost_key: bool,
-    /// Where `after` has come from, unless it is `before` updated, or is inserted where there was no row.
-    pub arrival: Option<Box<Arrival>>,
 }
 
 /// The primary key that a row had in the snapshot, unless the transaction has inserted it.
@@ -44,6 +42,9 @@ pub(crate) struct Overlay {
     versions: BTreeMap<RowId, Version>,
     /// The `after` rows, under each secondary index's key followed by their primary key.
     secondary: BTreeMap<(IndexId, Key), Row>,
+    /// Where the `after` of the [`nth`](Version::nth) write has come from, unless it is `before` updated, or is inserted
+    /// where there was no row. Few writes have that, so it takes no room in the others.
+    pub arrivals: BTreeMap<u32, Arrival>,
 }
 
 impl Overlay {
@@ -80,10 +81,10 @@ impl Overlay {
 
     /// The primary key in the snapshot of the row that now has this one, unless the transaction has inserted it.
     pub fn origin(&self, id: RowId) -> Option<Key> {
-        match self.versions.get(&id) {
-            Some(Version { arrival: Some(arrival), .. }) => arrival.0.clone(),
-            Some(Version { before: None, .. }) => None,
-            _ => Some(id.1),
+        let Some(version) = self.versions.get(&id) else { return Some(id.1) };
+        match self.arrivals.get(&version.nth) {
+            Some(arrival) => arrival.0.clone(),
+            None => version.before.as_ref().map(|_| id.1),
         }
     }
 
@@ -183,7 +184,7 @@ impl Overlay {
     /// What those changes do not tell.
     pub fn successions(&self, catalog: &Catalog) -> impl Iterator<Item = Succession> {
         self.versions.iter().filter_map(|(&(table, _), version)| {
-            let (arrival, row) = (version.arrival.as_ref()?, version.after.as_ref()?);
+            let (arrival, row) = (self.arrivals.get(&version.nth)?, version.after.as_ref()?);
             let columns = catalog.primary_key(catalog.table(table)?).columns.iter();
             let key = PackedRow::pack(&Vec::from_iter(columns.map(|&it| row[it].clone())));
             Some(Succession { table, key, from: arrival.0.clone() })

@@ -282,6 +282,10 @@ impl Transaction {
         self.modes.clone_from(&savepoint.modes);
         self.scope.shared.reads.lock().forget_revisions();
         let Scope { catalog, overlay, .. } = &mut self.scope;
+        let is_undone = |&nth: &u32| nth as usize >= savepoint.writes;
+        while overlay.arrivals.keys().next_back().is_some_and(is_undone) {
+            Arc::make_mut(overlay).arrivals.pop_last();
+        }
         for (id, version) in self.undo.drain(savepoint.writes..).rev() {
             Arc::make_mut(overlay).set(catalog, id, version);
         }
@@ -418,16 +422,16 @@ impl Transaction {
         let before = earlier.map_or(current, |version| version.before.as_ref()).cloned();
         let has_lost_key = loses_key || earlier.is_some_and(|version| version.has_lost_key);
         let is_in_place = origin.as_ref() == before.as_ref().map(|_| &id.1);
-        let arrival = (after.is_some() && !is_in_place).then(|| Box::new(Arrival(origin)));
-        if let Some(Arrival(from)) = arrival.as_deref() {
-            self.lease.grow(size_of::<Arrival>() + from.as_ref().map_or(0, Key::heap_size))?;
+        let arrival = (after.is_some() && !is_in_place).then_some(Arrival(origin));
+        if let Some(Arrival(from)) = &arrival {
+            self.lease
+                .grow(2 * size_of::<(u32, Arrival)>() + from.as_ref().map_or(0, Key::heap_size))?;
         }
         let nth = u32::try_from(self.undo.len()).expect("no budget has room for so many writes");
-        let replaced = Arc::make_mut(overlay).set(
-            catalog,
-            id.clone(),
-            Some(Version { before, after, nth, has_lost_key, arrival }),
-        );
+        let overlay = Arc::make_mut(overlay);
+        overlay.arrivals.extend(arrival.map(|it| (nth, it)));
+        let replaced =
+            overlay.set(catalog, id.clone(), Some(Version { before, after, nth, has_lost_key }));
         self.undo.push((id, replaced));
         Ok(())
     }
