@@ -29,6 +29,8 @@ struct Usage {
     reserve: u64,
     /// The part of the reserve that the ballast is to hold.
     held_reserve: u64,
+    /// What new shards leave for writes beyond the reserve. A store with few rows needs little, or it might never get any.
+    headroom: u64,
 }
 
 impl Generations {
@@ -52,7 +54,11 @@ impl Generations {
     pub fn space(&self) -> Space {
         let [for_rows, for_shards, for_deletes] = self.usage().map_or([u64::MAX; 3], |usage| {
             let left_after = |bytes| usage.spare.saturating_sub(bytes);
-            [left_after(usage.reserve), left_after(2 * usage.reserve), left_after(LAST_RESERVE) / 2]
+            [
+                left_after(usage.reserve),
+                left_after(usage.reserve + usage.headroom),
+                left_after(LAST_RESERVE) / 2,
+            ]
         });
         let for_rows = if self.is_full() { 0 } else { for_rows };
         Space { for_rows, for_shards: for_shards.min(for_rows), for_deletes, disk: self.disk }
@@ -119,7 +125,13 @@ impl Generations {
         // A disk with nothing free is full, however large the ballast still is.
         let spare = (free + held.min(in_memory + reserve)).saturating_sub(in_memory);
         let held_reserve = reserve.min(MIN_HELD_RESERVE + (stored + in_memory) / 2);
-        Some(Usage { free, spare, reserve, held_reserve })
+        Some(Usage {
+            free,
+            spare,
+            reserve,
+            held_reserve,
+            headroom: reserve.min(stored + in_memory),
+        })
     }
 
     fn bytes_in_memory(&self) -> u64 {

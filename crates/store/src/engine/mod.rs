@@ -54,7 +54,7 @@ impl From<io::Error> for EngineError {
 pub struct Space {
     /// Without touching its reserve. There are none while a write is waiting for space.
     pub for_rows: u64,
-    /// Leaving as much again as the reserve, for writes.
+    /// Leaving as much again as the reserve for writes, or as it stores if that is less.
     pub for_shards: u64,
     /// Leaving only what a compaction needs, to give back the room of what has been deleted.
     pub for_deletes: u64,
