@@ -110,7 +110,9 @@ async fn a_note_outlasts_the_copy_but_not_the_loss_of_synced_entries() {
     copy.discard().await.unwrap();
     assert_eq!(opened(&disk).await.0.noted(), Some(at(0, 3000)));
 
-    copy.begin(base(3000)).await.unwrap();
+    // Damage in the log of a lone voter is an error, and is not cut off.
+    let voters = Arc::new(weir_cluster::Roster::founding(&["a:1", "b:1", "c:1"].map(Into::into)));
+    copy.begin(Checkpoint { voters, ..base(3000) }).await.unwrap();
     let intact = disk.bytes();
     for end in [3001, 3002] {
         fill(&copy, end).await;

@@ -26,6 +26,8 @@ fn start(folders: u32) -> (Cluster, Client) {
     ] {
         client.batch_execute(statement).unwrap();
     }
+    // Other sessions' reads may be stale until the views have reached those rows.
+    client.batch_execute("SELECT count FROM digests WHERE folder = -1").unwrap();
     (cluster, client)
 }
 
