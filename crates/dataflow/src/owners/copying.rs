@@ -30,7 +30,14 @@ impl Owner {
             Some(asker) => BTreeSet::from([asker]),
             None => self.directory.owners_of(range, &step, placement).into_iter().collect(),
         };
-        peers.retain(|&peer| Some(peer) != me && placement.is_up(peer));
+        peers.retain(|&peer| placement.is_up(peer));
+        // Workers that have restarted are called down for a moment, even after they have restored their keys.
+        let missing = match seek.purpose {
+            Purpose::Read => self.directory.missing_owners(range, &step),
+            _ => Vec::new(),
+        };
+        peers.extend(&missing);
+        peers.retain(|&peer| Some(peer) != me);
         // Two that have saved it must not wait for each other.
         let may_wait = step.state.format >= FORMAT
             && seek.purpose == Purpose::Read
@@ -52,12 +59,18 @@ impl Owner {
             };
             let (asked, mut head) = (std::mem::take(&mut peers).into_iter().map(ask), None);
             for (peer, reply) in join_all(Vec::from_iter(asked)).await {
+                let is_missing = missing.contains(&peer);
                 match reply {
                     Reply::Head(it) | Reply::Computed(it) => {
+                        if is_missing {
+                            tracing::debug!(?peer, "a worker that is called down has a heavy key");
+                        }
                         head = head
                             .filter(|other: &Head| other.prefix.rows.len() > it.prefix.rows.len())
                             .or(Some(it))
                     }
+                    // It may have much of the log to catch up with.
+                    Reply::Working if is_missing && began.elapsed() >= PEERS_PATIENCE => {}
                     Reply::Working => _ = peers.insert(peer),
                     _ => {}
                 }

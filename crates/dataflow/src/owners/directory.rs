@@ -87,7 +87,16 @@ impl Directory {
         placement.homes(&self.owning_key(range, step, true))
     }
 
-    /// Whether this worker is one of those owners.
+    /// The replicas that could own a heavy key but are called down, if they are so many that all its owners may be among them.
+    pub fn missing_owners(&self, range: &Range, step: &Step) -> Vec<WorkerId> {
+        let placement = &step.state.placement;
+        let shard = self.owning_key(range, step, true).shard(placement.shard_count());
+        let serving = placement.replicas(shard).iter().filter(|replica| replica.serving);
+        let down = Vec::from_iter(serving.map(|it| it.worker).filter(|&it| !placement.is_up(it)));
+        if down.len() >= OWNERS { down } else { Vec::new() }
+    }
+
+    /// Whether this worker is one of the owners of a heavy key.
     pub fn is_owner(&self, range: &Range, step: &Step, placement: &Placement) -> bool {
         let me = self.peers.me(placement);
         self.owners_of(range, step, placement).iter().take(OWNERS).any(|&it| Some(it) == me)

@@ -2,9 +2,9 @@
 
 use postgres::Client;
 use postgres::error::SqlState;
-use weir_harness::{Cluster, Options, text_rows, wait_for};
+use weir_harness::{Cluster, Node, Options, text_rows, wait_for};
 
-use super::{total, wait_for_checkpoints};
+use super::{COMPUTED, strict_read, total, wait_for_checkpoints};
 
 const FILES: u32 = 20_000;
 const BEGUN: &str = "weir_view_keys_computed_total";
@@ -81,15 +81,20 @@ fn a_key_does_not_wait_for_rows_that_are_gone() {
     assert_eq!(count(&mut client, 2).unwrap(), i64::from(FILES));
 }
 
-#[test]
-fn a_saved_key_is_read_while_its_restarted_owners_wait_for_the_voters() {
+fn has_saved(cluster: &Cluster, worker: usize) -> bool {
+    let metrics = cluster.workers[worker].metrics();
+    metrics.and_then(|it| it.get("weir_heavy_keys_saved")).is_ok_and(|keys| keys > 0.0)
+}
+
+/// A cluster that serves reads without its voter, the two workers that have saved its heavy key, and a client of one that lacks that.
+fn start_with_a_saved_key() -> (Cluster, Vec<usize>, Client) {
     let options = Options {
         voters: 1,
         workers: 5,
         keeping: Some("filed".into()),
         ..Options::new(env!("CARGO_BIN_EXE_weir"))
     };
-    let mut cluster = Cluster::start(options).unwrap();
+    let cluster = Cluster::start(options).unwrap();
     let mut client = cluster.workers[0].connect().unwrap();
     for statement in [
         "ALTER SYSTEM SET weir.max_staleness = '1h'",
@@ -101,14 +106,21 @@ fn a_saved_key_is_read_while_its_restarted_owners_wait_for_the_voters() {
     }
     assert_eq!(count(&mut client, 0).unwrap(), i64::from(FILES));
     wait_for_checkpoints(&cluster, 1);
-    let has_saved = |cluster: &Cluster, nth: usize| {
-        let metrics = weir_harness::Metrics::scrape([cluster.workers[nth].http()]);
-        metrics.and_then(|it| it.get("weir_heavy_keys_saved")).is_ok_and(|keys| keys > 0.0)
-    };
     let (owners, others): (Vec<_>, Vec<_>) = (0..5).partition(|&nth| has_saved(&cluster, nth));
     // The first worker has the answer.
     let mut reader = cluster.workers[others[others.len() - 1]].connect().unwrap();
     reader.batch_execute("SET statement_timeout = '100s'; SELECT FROM files WHERE id = 1").unwrap();
+    (cluster, owners, reader)
+}
+
+fn read_the_saved_key(reader: &mut Client) {
+    let read = || text_rows(reader, "SELECT count FROM digests WHERE folder = 0");
+    assert_eq!(wait_for("the key", read).unwrap(), [[Some(FILES.to_string())]]);
+}
+
+#[test]
+fn a_saved_key_is_read_while_its_restarted_owners_wait_for_the_voters() {
+    let (mut cluster, owners, mut reader) = start_with_a_saved_key();
     cluster.voters[0].kill().unwrap();
     owners.iter().for_each(|&nth| cluster.workers[nth].kill().unwrap());
     owners.iter().for_each(|&nth| cluster.workers[nth].start().unwrap());
@@ -118,6 +130,34 @@ fn a_saved_key_is_read_while_its_restarted_owners_wait_for_the_voters() {
         Ok(())
     })
     .unwrap();
-    let read = || text_rows(&mut reader, "SELECT count FROM digests WHERE folder = 0");
-    assert_eq!(wait_for("the key", read).unwrap(), [[Some(FILES.to_string())]]);
+    read_the_saved_key(&mut reader);
+}
+
+#[test]
+fn a_key_is_copied_from_owners_that_answer_although_they_are_called_down() {
+    let (mut cluster, owners, mut reader) = start_with_a_saved_key();
+    let computed = |cluster: &Cluster| {
+        let of = |worker: &Node| worker.metrics().unwrap().get(COMPUTED).unwrap() as u64;
+        cluster.workers.iter().map(of).sum::<u64>()
+    };
+    let before = computed(&cluster);
+    owners.iter().for_each(|&nth| cluster.workers[nth].pause().unwrap());
+    let are_down = || {
+        anyhow::ensure!(cluster.status()?.to_string().matches(r#""up":false"#).count() == 2);
+        Ok(())
+    };
+    wait_for("all others to know that the owners are down", || {
+        are_down()?;
+        for other in (0..5).filter(|nth| !owners.contains(nth)) {
+            strict_read(&cluster, other, "SELECT id FROM files WHERE id = 1");
+        }
+        are_down()
+    })
+    .unwrap();
+    // So nobody calls them up again.
+    cluster.voters[0].kill().unwrap();
+    owners.iter().for_each(|&nth| cluster.workers[nth].resume().unwrap());
+    assert_eq!(computed(&cluster), before);
+    read_the_saved_key(&mut reader);
+    assert_eq!(computed(&cluster), before);
 }
