@@ -171,6 +171,10 @@ impl Shared {
         if disk.is_none() {
             (outcome, copy) = self.copy_from_homes(copy, homes, pace).await;
         }
+        if Bug::CopyGroupsLate.is_planted() && copy.load.index.grouping.is_some() {
+            // The disk is otherwise seldom ahead of the segments.
+            tokio::time::sleep(PATIENCE / 10).await;
+        }
         let pace = pace.clone();
         let finish = move || {
             let outcome = disk.map_or(outcome, |it| copy.read_all((&server, it), wanted, &pace));
