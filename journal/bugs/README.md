@@ -7,11 +7,11 @@ The [known issues](../../docs/known-issues.md) list those that users can still m
 |---|--:|--:|
 | [The log and its voters](#the-log-and-its-voters) | 46 | 2 |
 | [Workers, placement and the network](#workers-placement-and-the-network) | 28 | 2 |
-| [The store and its disks](#the-store-and-its-disks) | 65 | 5 |
+| [The store and its disks](#the-store-and-its-disks) | 68 | 7 |
 | [Views and caches](#views-and-caches) | 43 | 4 |
 | [SQL: planning, expressions and types](#sql-planning-expressions-and-types) | 70 | 1 |
 | [Transactions, locks and sequences](#transactions-locks-and-sequences) | 90 | 4 |
-| [Migrations and large writes](#migrations-and-large-writes) | 126 | 9 |
+| [Migrations and large writes](#migrations-and-large-writes) | 127 | 9 |
 | [Sessions and the client protocol](#sessions-and-the-client-protocol) | 52 | 1 |
 | [Memory](#memory) | 51 | 5 |
 | [Roles and security](#roles-and-security) | 35 | 0 |
@@ -146,12 +146,14 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [folder-not-synced](new-folder-not-synced.md): A node's new folder was not synced into its parent
 - [full-and-damaged-stores-wait](new-full-and-damaged-stores-wait.md): A full store and a damaged one waited for each other
 - [full-store-never-opened](new-full-store-never-opened.md): A store whose own files have filled its disk never opens again
+- [full-workers-cannot-restore-a-voter](new-full-workers-cannot-restore-a-voter.md) (**open**): Nearly full workers cannot restore a lost log
 - [held-room-is-given-away](new-held-room-is-given-away.md): Each flush on a tight disk let another program take the room that the store held
 - [large-row-on-a-slow-link](new-large-row-on-a-slow-link.md): On a slow link, a shard with a large row could never be copied
 - [large-worker-refills-slowly](new-large-worker-refills-slowly.md): A worker that lost its disk was not healthy again within 30 s
 - [loads-starve-a-rewrite](new-loads-starve-a-rewrite.md): A damaged store was rewritten only slowly beside staged loads
 - [long-fractions-hold-up-writes](new-long-fractions-hold-up-writes.md): Indexed numbers with long fractions held up other writes for seconds
 - [missed-load-strands-every-table](new-missed-load-strands-every-table.md): A missed load stranded every table of the last replica
+- [one-damaged-block-of-a-store-loses-many-shards](new-one-damaged-block-of-a-store-loses-many-shards.md) (**open**): One damaged block loses the staged chunks of many shards
 - [one-wide-file-keeps-a-disk-full](new-one-wide-file-keeps-a-disk-full.md): One wide file kept a disk full
 - [parcel-into-damage](new-parcel-into-damage.md): A large entry or a load stopped a damaged store from following the log
 - [paused-compactions-stop-backfills](new-paused-compactions-stop-backfills.md): One worker's paused compactions stopped every backfill and staged load
@@ -169,6 +171,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [second-replica-overflows](new-second-replica-overflows.md): A second replica could fill its disk while the first was being replaced, and no `DROP` reached either
 - [shards-were-sent-to-a-full-disk](new-shards-were-sent-to-a-full-disk.md): The shards of a dead or draining worker were sent to a full disk
 - [slow-repair-outlasts-the-simulator](new-slow-repair-outlasts-the-simulator.md): A stale store was copied only after its peers had read everything, and two waited for each other
+- [small-empty-store-took-no-shards](new-small-empty-store-took-no-shards.md): An empty store on a small disk took no shards
 - [small-pages-copied-slowly](new-small-pages-copied-slowly.md): Shards were copied two at a time, however small their pages, and waited for the largest
 - [stale-store-restarted-in-vain](new-stale-store-restarted-in-vain.md): A worker with a stale store restarted when the log could not help it
 - [stale-stores-wait-for-a-restart](new-stale-stores-wait-for-a-restart.md): Shards whose replicas were all stale waited for a restart
@@ -441,6 +444,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [24.11](24.11-long-key-stands-at-99-percent.md): The backfill of a long key stands at 99%
 - [K20](K20-load-fails-its-writers.md)†: A transaction got `40001` if a staged `COPY` into its table ended
 - [advisory-lock-beside-a-change-of-schema](new-advisory-lock-beside-a-change-of-schema.md): A block that waited for an advisory lock got `40001` beside unrelated DDL
+- [backfill-hid-rows-from-pending-constraints](new-backfill-hid-rows-from-pending-constraints.md): A backfill hid new rows from its own migration's constraints
 - [bystander-refused-for-a-copy](new-bystander-refused-for-a-copy.md): With any worker down, an everyday statement could fail open writers on the others
 - [cancelled-migration-commits](new-cancelled-migration-commits.md): A migration that had stepped back ignored `weir_cancel_migration`
 - [change-passes-a-worker-that-is-down](new-change-passes-a-worker-that-is-down.md) (**partly fixed**): A change failed the writers of a worker that was marked down, though it still served them
