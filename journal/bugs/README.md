@@ -8,7 +8,7 @@ The [known issues](../../docs/known-issues.md) list those that users can still m
 | [The log and its voters](#the-log-and-its-voters) | 46 | 2 |
 | [Workers, placement and the network](#workers-placement-and-the-network) | 28 | 2 |
 | [The store and its disks](#the-store-and-its-disks) | 68 | 7 |
-| [Views and caches](#views-and-caches) | 43 | 4 |
+| [Views and caches](#views-and-caches) | 44 | 4 |
 | [SQL: planning, expressions and types](#sql-planning-expressions-and-types) | 70 | 1 |
 | [Transactions, locks and sequences](#transactions-locks-and-sequences) | 90 | 4 |
 | [Migrations and large writes](#migrations-and-large-writes) | 127 | 9 |
@@ -214,6 +214,7 @@ Lists 10 to 15 were found in release 0.2 (`7dcebcae`). They are marked † below
 - [costly-index-fails-its-reads](new-costly-index-fails-its-reads.md)† (**partly fixed**): Reads got the internal error `XXW01` from an index that was too costly to compute
 - [costly-storm-is-not-shed](new-costly-storm-is-not-shed.md)†: A storm of costly misses is not shed, and all of it times out
 - [dropped-view-breaks-a-query](new-dropped-view-breaks-a-query.md)†: A query of tables failed for good once a view that served it was dropped
+- [heavy-key-computed-while-its-owners-are-called-down](new-heavy-key-computed-while-its-owners-are-called-down.md): A heavy key is computed again while its owners are called down
 - [one-view-fails-another](new-one-view-fails-another.md)†: A row that failed one view's expression failed another view
 - [pause-of-a-rebuild-only-grew](new-pause-of-a-rebuild-only-grew.md): A table that was suspended every quarter of an hour came to be out of use for ten minutes of each
 - [read-of-the-time-refilled-for-ever](new-read-of-the-time-refilled-for-ever.md): A slow read of a window was filled again for as long as the schema kept changing
