@@ -410,14 +410,20 @@ fn one_small_disk_stops_no_write_and_is_freed_by_a_drop_that_it_could_not_reach(
 fn the_shards_of_a_dead_worker_wait_for_a_disk_that_has_room_only_for_writes() {
     let Some((mut cluster, disks)) = cramped(4, 1) else { return };
     cluster.await_newest_format().unwrap();
-    let room = wait_for("a measure with the ballast", || {
-        let room = cluster.workers[3].metrics()?.get("weir_store_room_bytes")? as usize;
+    // A store keeps no more room for writes than it has stored.
+    let mut client = cluster.workers[0].connect().unwrap();
+    for _ in 0..6 {
+        wait_for("room", || Ok(add_noise(&mut client, 4)?)).unwrap();
+    }
+    let room = wait_for("a measure with the rows and the ballast", || {
+        let metrics = cluster.workers[3].metrics()?;
+        ensure!(metrics.get("weir_store_disk_bytes")? as usize >= 14 << 20);
+        let room = metrics.get("weir_store_room_bytes")? as usize;
         ensure!((16 << 20..64 << 20).contains(&room));
         Ok(room)
     });
     // That leaves half as much as the reserve.
     fs::write(disks[0].0.join("more"), vec![1; room.unwrap() - (8 << 20)]).unwrap();
-    let mut client = cluster.workers[0].connect().unwrap();
     client.batch_execute("ALTER SYSTEM SET weir.give_up_after = '5s'").unwrap();
     let problem = format!("worker {} has too little room", cluster.workers[3].listen());
     cluster.workers.remove(1).kill().unwrap();
