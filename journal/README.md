@@ -285,3 +285,4 @@ The first design for serving views ended after `3a4b18c`, whose `ARCHITECTURE.md
 
 The plot [latency.svg](latency.svg) belongs to [figures-of-the-first-release](figures-of-the-first-release.md), and [run-5.svg](run-5.svg) to [earlier-figures](earlier-figures.md).
 The plots [run-3-backfill.svg](run-3-backfill.svg), [run-3-faults.svg](run-3-faults.svg) and [run-of-0.2.svg](run-of-0.2.svg) belong to [on-separate-machines](on-separate-machines.md).
+The plot [run-of-0.4.svg](run-of-0.4.svg) belongs to [where-the-time-goes](where-the-time-goes.md).
