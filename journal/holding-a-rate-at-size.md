@@ -99,6 +99,19 @@ In the calm, a forward took 18 ms on average and a lookup 10, where a ping took 
 
 So the earlier fixes cost about 5%, and the later changes moved no peak beyond the noise. Sixteen workers still serve less than four.
 
+**Small writes by waiting clients are 15 to 40% slower,** most likely for the [holders](holders.md)' fsync. These are `scripts/contention` at `SERIALIZABLE`, for 3 s each, beside two other loads on one disk. Of six runs three had a quiet host, and are shown. The others were up to five times slower, on both builds.
+
+| Transactions a second | 0.4 | `13f08503` |
+|---|--:|--:|
+| `queue` | 3,773 | 2,919; 2,817 |
+| `hot-row` | 514 | 366; 306 |
+| `transfer` | 2,333 | 1,754; 1,940 |
+| `increment` | 10,855 | 7,850; 6,957 |
+| `vote` | 10,419 | 6,848; 7,059 |
+| `hundred-rows` | 1,388 | 1,809; 1,619 |
+
+In those same runs the seven shapes were at 0.9 to 1.7 times 0.4's rates, and the site on workers of 128 MiB served 26,000 and 23,600 reads a second against 24,000.
+
 ## What stands in the way
 
 The goal was 1,000,000 reads a second through all the events, with a read p99 of at most twice the calm one. **The events no longer bring the cluster down at 72% of its peak, but the peak has not moved,** and a rebuild still raises the p99 about tenfold.
